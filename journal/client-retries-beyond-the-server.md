@@ -12,9 +12,9 @@ it learns of the crash. `redirect-to-failed-node.md` lowered that from 12 to 5 o
 Refusing until the refused command returns would starve that client. Closing the connection fails other slots' callers, and ioredis
 repeats unanswered commands independently of refused ones. A longer gap only moves the limit, and delays each retry by as much.
 
-**The MOVED that names the node itself.** A write that is in flight when a read gets it executes before the read's retry. Refusing that write
-too would let the next one overtake it, which turns a wrong read into reordered writes. Without that redirect, ioredis never leaves a silent node.
-Neither change was built.
+**redis-rs repeats a pipeline that is refused in part.** An error that it does not retry would fail the other callers of its connection, whose
+requests look like the rest of that pipeline. On Valkey 9.1, pipelines with BLPOP had 22 duplicates in 12 planned failovers.
 
-**An ioredis transaction in a drain.** One that contains PUBLISH cannot be forwarded, and a concurrent command overtook it 41 times in 4 drains.
-By its source, ioredis repeats a single command at once, and a transaction only after its promises settle. No fix was tried.
+**A message behind a refused write**, on a connection that callers share, is the same case. Valkey 9.1 also publishes the PUBLISH that follows a MOVED.
+
+`self-redirect-reorders-read.md` and `command-overtakes-ioredis-transaction.md` have two more.

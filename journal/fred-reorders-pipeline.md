@@ -8,6 +8,8 @@
 - **Cost.** A redirect delays fred's connection by 50 to 150 ms.
 - **Not fixed.** If the network divides that write, or callers keep sending for 150 ms, fred can still act on a part of it.
   Forwarding would be worse, since fred repeats executed commands when it drops the node.
-- **Tests.** `pipeline_end::fred_gets_the_redirects_of_a_pipeline_together`. In `pipelines`, fred's reordering remains an expected failure:
-  after the fix, the second command of a pipeline overtook the first once, on a loaded machine. The cause was not traced. One guess is that
-  the withheld reply delays the TCP acknowledgement that the client's next segment waits for.
+- **Second cause.** After that fix, the second command of a pipeline overtook the first once, on a loaded machine. fred uses Nagle's algorithm, and the withheld
+  reply delayed the TCP acknowledgement that its next segment waits for by 40 ms, of a gap of 50. A node that awaits a pipeline's end now acknowledges at once.
+  That delay was reproduced, but the one reordering was not traced.
+- **Tests.** `pipeline_end::fred_gets_the_redirects_of_a_pipeline_together`, `withheld_reply_does_not_delay_the_next_segment_of_a_client_with_nagles_algorithm`.
+  In `pipelines`, fred's reordering remains an expected failure.

@@ -6,5 +6,4 @@
 - **Fix:** a running command has logged nothing, so after 0.5 s the log is released without the lock. One atomic exchange decides whether
   the command or the handoff wins. A command that has lost stops the slot's service before it unlocks, and is undone and redirected.
 - **Test:** `long_command_is_undone_and_redirected_for_a_handoff`.
-- **Cost:** the command runs twice. Requests that wait for its lock are redirected only when it ends, and so are
-  the slot's blocked commands and subscribers. Independent testing found that invalidations waited too, so the node now invalidates all caches at once.
+- **Cost:** the command runs twice. Independent testing found that invalidations waited for its end, so the node now invalidates all caches at once.

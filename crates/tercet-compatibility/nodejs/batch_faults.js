@@ -25,7 +25,7 @@ const connectors = {
     };
   },
 
-  // The fault is that a command overtakes a transaction, which PUBLISH keeps from being forwarded.
+  // The fault is that a command overtakes a transaction.
   "ioredis-transaction"() {
     const client = new Cluster(addresses).on("error", () => {});
     return async () => {

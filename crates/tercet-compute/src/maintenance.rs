@@ -30,6 +30,7 @@ const CONTACT_CHECK_INTERVAL: Duration = LEASE_DURATION;
 const MAX_FAILED_CONTACT_CHECKS: u32 = count_checks(CONTACT_CHECK_INTERVAL);
 /// A node without slots hears only the controller leader's heartbeats.
 const MAX_CHECKS_PER_HEARTBEAT: u32 = 2;
+const REMOVAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 const fn count_checks(interval: Duration) -> u32 {
@@ -54,6 +55,7 @@ pub(crate) fn spawn_tasks(
     spawn_local(announce_takeovers(node));
     spawn_local(announce_handoffs(node));
     spawn_local(detect_stale_map(node));
+    spawn_local(detect_overdue_removals(node));
     spawn_local(maintain_feeds(node));
     spawn_local(advertise_port(
         &node.controller,
@@ -83,6 +85,15 @@ async fn follow_topology(node: &'static Node) {
         }
         if topologies.changed().await.is_err() {
             return;
+        }
+    }
+}
+
+async fn detect_overdue_removals(node: &'static Node) {
+    loop {
+        sleep(REMOVAL_CHECK_INTERVAL).await;
+        if node.slots.mark_overdue_removals() {
+            node.clients.collect_all().iter().for_each(|client| client.waker.wake_by_ref());
         }
     }
 }

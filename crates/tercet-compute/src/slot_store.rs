@@ -36,6 +36,9 @@ pub trait SlotStore: Send + Sync {
     /// Executes the slot's commands from now on. If its table was abandoned, it stays unserved.
     fn serve_slot(&self, log: Arc<SlotLog>) -> BoxFuture<'_, ()>;
 
+    /// Call when [`Self::remove_slot`] is queued. Clients are redirected even if that has to wait.
+    fn announce_removal(&self, slot: Slot);
+
     /// Redirects the slot's blocked clients, fails its watches, invalidates its cached keys and ends
     /// its subscriptions. Returns its table, if that can be reverted to the last committed record,
     /// and that record's position.

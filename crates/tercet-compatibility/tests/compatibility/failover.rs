@@ -190,3 +190,15 @@ fn spawn_writer<F, E>(
         }
     });
 }
+
+#[test]
+fn bullmq_worker_recovers_from_a_timeout_at_its_start() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    let pid = cluster.node(cluster.find_owner("start")).pid;
+    let mut command = build_script_command("nodejs/worker_start.js");
+    let output = crate::run_program(command.args([cluster.port().to_string(), pid.to_string()]));
+    let has_recovered = output.contains("completed: true");
+    tercet_testkit::expect_known_failure(
+        has_recovered.then_some(()).ok_or("the worker hangs".into()),
+    );
+}

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use fred::prelude::{ClientLike, ListInterface, ServerConfig};
 use tercet_bench::testbed::{Fault, TercetCluster, TercetConfig, Testbed};
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, allow_known_failure, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, allow_known_failure, wait_until};
 
 use crate::{build_script_command, wait_for_success};
 
@@ -136,6 +136,20 @@ fn concurrent_ioredis_commands_keep_their_order_across_a_crash() {
 }
 
 #[test]
+fn concurrent_ioredis_commands_keep_their_order_across_a_storage_outage() {
+    let is_ordered = !has_faulty_batches("ioredis-concurrent", |cluster| {
+        let (owner, storage) = (cluster.find_owner("order"), cluster.find_nodes(Role::Storage));
+        storage[..2].iter().for_each(|&index| cluster.pause(index));
+        wait_until("the owner has closed its connections", DEFAULT_TIMEOUT, || {
+            cluster.read_log(owner).contains("no slot has a lease")
+        });
+        std::thread::sleep(Duration::from_secs(2));
+        storage[..2].iter().for_each(|&index| cluster.resume(index));
+    });
+    allow_known_failure(is_ordered.then_some(()).ok_or("ioredis reordered commands".into()));
+}
+
+#[test]
 fn multi_slot_pipelines_of_ioredis_5_get_no_error_in_a_drain() {
     let is_successful = !has_faulty_batches("ioredis5-multi-slot", |cluster| {
         cluster.run_command(&["drain", &cluster.node(cluster.find_owner("order")).address]);
@@ -150,7 +164,7 @@ fn node_redis_with_blocking_commands_gets_no_error_in_a_drain() {
     let is_successful = !has_faulty_batches("node-redis-blocking", |cluster| {
         cluster.run_command(&["drain", &cluster.node(cluster.find_owner("order")).address]);
     });
-    allow_known_failure(is_successful.then_some(()).ok_or("node-redis returned an error".into()));
+    assert!(is_successful, "node-redis returned an error");
 }
 
 #[test]

@@ -29,6 +29,17 @@ fn passes_valkey_cli_cluster_check() {
 }
 
 #[test]
+fn valkey_cli_reports_keys_after_their_slot_has_moved() {
+    let cluster = Cluster::start();
+    cluster.connect().call(["SET", "key", "value"]);
+    let address = &cluster.node(cluster.find_owner("key")).address;
+    cluster.run_command(&["drain", address]);
+    for option in ["--bigkeys", "--memkeys", "--hotkeys"] {
+        run_program(Command::new("valkey-cli").args(["-u", &format!("redis://{address}"), option]));
+    }
+}
+
+#[test]
 fn serves_valkey_benchmark() {
     let cluster = Cluster::start();
     let port = cluster.port().to_string();

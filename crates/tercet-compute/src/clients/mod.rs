@@ -18,7 +18,7 @@ use tercet_log::Time;
 use tercet_resp::{Protocol, ReplyWriter};
 
 pub(crate) use self::description::describe_client;
-pub(crate) use self::self_redirects::SelfRedirects;
+pub(crate) use self::self_redirects::{RedirectedRead, SelfRedirects};
 use crate::client_memory::{ClientMemory, UNCHARGED_BYTES};
 use crate::config::ComputeConfig;
 use crate::replica_endpoint::EndpointRole;
@@ -79,6 +79,11 @@ impl ClientDetails {
     /// The library's name without the suffix that a wrapper adds, as in `ioredis(bullmq)`.
     pub fn get_library(&self) -> &str {
         self.library_name.split('(').next().unwrap_or_default()
+    }
+
+    /// Whether the library replaces a connection on which MOVED names the same node.
+    pub fn reconnects_on_self_redirect(&self) -> bool {
+        self.get_library() == "ioredis" && !self.library_version.starts_with("5.")
     }
 }
 

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tercet_commands::{CommandSpec, Handler, ServerCommand};
+
 use crate::clients::ClientDetails;
 
 /// Covers the delay of a notification, and the client's reaction to it.
@@ -26,6 +28,9 @@ pub(crate) enum Policy {
     /// Everything, while some reads get a MOVED that names this node, which can trigger a reload.
     /// Lettuce 6 refuses a redirect to a node that is not in its map.
     AllWithSelfRedirects,
+    /// Reads of this node's former slots, just after a SCAN, which lists their keys too.
+    /// `redis-cli --bigkeys` and `--hotkeys` exit on MOVED.
+    ListedKeys,
 }
 
 impl Policy {
@@ -44,6 +49,14 @@ impl Policy {
                 Some(Self::AllWithSelfRedirects)
             }
             _ => None,
+        }
+    }
+
+    pub fn covers_command(self, spec: &CommandSpec) -> bool {
+        match self {
+            Self::Transactions => matches!(spec.handler, Handler::Server(ServerCommand::Exec)),
+            Self::ListedKeys => spec.is_pure_read() && matches!(spec.handler, Handler::Data(_)),
+            _ => true,
         }
     }
 

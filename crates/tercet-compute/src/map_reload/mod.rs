@@ -92,9 +92,8 @@ fn report_takeovers(node: &Node, push: &[u8]) {
     for client in node.clients.collect_all() {
         let details = client.details.lock();
         // ioredis 6 ends the connection, loses the TLS records behind the MOVED, and repeats their writes.
-        let would_lose_replies = node.config.tls_certificate.is_some()
-            && details.get_library() == "ioredis"
-            && !details.library_version.starts_with("5.");
+        let would_lose_replies =
+            node.config.tls_certificate.is_some() && details.reconnects_on_self_redirect();
         // go-redis asks for the push, but by default does not act on it.
         if REDIRECTED_LIBRARIES.contains(&details.get_library()) && !would_lose_replies {
             client.redirect_deadline.store(redirect_deadline);

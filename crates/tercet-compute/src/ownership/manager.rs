@@ -250,6 +250,9 @@ impl Manager {
     fn start_operation(&mut self, slot: Slot, operation: TableOperation) {
         let (slots, residency) = (self.slots.clone(), self.residency.clone());
         let log = self.logs[&slot].clone();
+        if matches!(operation, TableOperation::Remove) {
+            slots.announce_removal(slot);
+        }
         let run = async move {
             match operation {
                 TableOperation::Install(table) => {

@@ -28,12 +28,20 @@ pub(super) struct Connection {
     pub session: Session,
     /// Set when output is sent. The reactor clears it.
     pub has_sent_output: bool,
+    /// No output has followed the latest input.
+    has_unacknowledged_input: bool,
     _count_guard: ConnectionCountGuard,
 }
 
 impl Connection {
     pub fn new(transport: Transport, session: Session, count_guard: ConnectionCountGuard) -> Self {
-        Self { transport, session, has_sent_output: false, _count_guard: count_guard }
+        Self {
+            transport,
+            session,
+            has_sent_output: false,
+            has_unacknowledged_input: false,
+            _count_guard: count_guard,
+        }
     }
 
     /// Starts a turn. Returns the length of the input, which [`Self::finish_turn`] must get.
@@ -71,7 +79,13 @@ impl Connection {
     #[inline]
     fn execute_and_send(&mut self, input: &[u8]) -> io::Result<TurnEnd> {
         let session = &mut self.session;
+        self.has_unacknowledged_input |= !input.is_empty();
         session.advance(input);
+        // With Nagle's algorithm, the rest of a pipeline waits for the acknowledgement of its start.
+        if self.has_unacknowledged_input && session.is_pipeline_end_awaited() {
+            self.has_unacknowledged_input = false;
+            self.transport.acknowledge_input();
+        }
         session.update_pipeline_end();
         let output = match session.get_output() {
             output if output.len() > MAX_UNDIVIDED_BYTES => &output[..MAX_WRITE_BYTES],
@@ -81,7 +95,7 @@ impl Connection {
             && let length @ 1.. = self.transport.send(output)?
         {
             session.consume_output(length);
-            self.has_sent_output = true;
+            (self.has_sent_output, self.has_unacknowledged_input) = (true, false);
         }
         let is_writable = self.transport.flush()?;
         if session.is_killed() || (is_writable && session.is_finished()) {

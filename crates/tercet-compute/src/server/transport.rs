@@ -129,6 +129,12 @@ impl Transport {
         Ok(self.socket.readiness.contains(EventFlags::OUT))
     }
 
+    /// Sends the TCP acknowledgement that the kernel would delay until the next reply.
+    #[cold]
+    pub fn acknowledge_input(&self) {
+        _ = rustix::net::sockopt::set_tcp_quickack(&self.socket.stream, true);
+    }
+
     /// Makes one attempt, because a client that has stopped reading must not delay the close.
     pub fn shut_down(&mut self) {
         if let Some(tls) = &mut self.tls {

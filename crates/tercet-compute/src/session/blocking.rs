@@ -64,8 +64,13 @@ impl BlockedCommand {
         output: &mut Vec<u8>,
     ) -> CommandResult<Wakeup> {
         let (waiter, client) = (&self.waiter, &state.client);
+        let slot = waiter.command.slot.expect("a blocking command has keys");
+        let slots = &state.node.slots;
         // Whatever changes these conditions wakes the client's task.
         let wakeup = poll_fn(|_| {
+            if slots.is_removal_overdue(slot) {
+                waiter.request_retry();
+            }
             let is_blocked = waiter.is_waiting()
                 && client.block_state.load() == BlockState::Blocked
                 && !client.is_input_closed();
@@ -89,8 +94,6 @@ impl BlockedCommand {
                 dependency
             }
             WaiterState::Waiting | WaiterState::Finished => {
-                let slot = waiter.command.slot.expect("a blocking command has keys");
-                let slots = &state.node.slots;
                 slots.update_observers(slot, |observers| observers.remove_waiter(waiter)).await;
                 if client.is_input_closed() {
                     return Ok(Wakeup::Retry);

@@ -374,6 +374,7 @@ pub(super) fn reject_request(
         }
     } else if let Some(transaction) = &mut state.transaction {
         transaction.has_error = true;
+        state.record_transaction_error(&error);
     }
     let offset = replies.get_offset();
     state.write_rejection(spec, &error, &mut replies.get_writer(state.protocol));

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use ahash::HashMap;
+use ahash::{HashMap, HashSet};
 use tercet_commands::{
-    CommandError, CommandFlags, CommandSpec, Handler, MAX_INLINE_COST, ServerCommand,
+    CommandError, CommandFlags, CommandSpec, Handler, MAX_INLINE_COST, ServerCommand, find_command,
     resolve_command,
 };
 use tercet_log::{NodeId, Slot, Time};
@@ -14,6 +14,7 @@ use tercet_resp::{Protocol, RequestParser, encode_request};
 
 use super::forwarded_pipeline::ForwardedPipeline;
 use super::forwarded_scripts::{copy_source, has_digest, has_source};
+use super::parking::is_leaving;
 use super::{BatchEnd, ReplyMode, Session, SessionState, SlotScope};
 use crate::acl::User;
 use crate::clients::Client;
@@ -27,6 +28,8 @@ const MAX_COMMAND_COUNT: usize = 1024;
 /// A client has repeated a redirected command within this time.
 const RETRY_DURATION: Duration = Duration::from_secs(1);
 const REDIRECT_INTERVAL: Duration = Duration::from_secs(1);
+/// A tool has inspected the keys of a SCAN reply within this time.
+const INSPECTION_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Forwarding {
@@ -34,6 +37,10 @@ pub(super) struct Forwarding {
     pub hop_count: u8,
     /// Until its time, a command for one of these slots could overtake the retry of an earlier one.
     retry_deadlines: HashMap<Slot, Time>,
+    /// The keys of `retry_deadlines` for which a blocking command was redirected.
+    blocking_slots: HashSet<Slot>,
+    /// Until then, [`Policy::ListedKeys`] applies to a client without a library name.
+    inspection_deadline: Time,
     /// When the connection was last given a reason to reload its map, or began to need one.
     last_redirect_time: Time,
     last_forwarding_time: Time,
@@ -53,7 +60,7 @@ impl Forwarding {
     pub fn record_redirect(&mut self, slot: Slot) {
         let now = read_time();
         if now > self.last_redirect_time + RETRY_DURATION {
-            self.retry_deadlines = HashMap::default();
+            (self.retry_deadlines, self.blocking_slots) = Default::default();
         }
         // A deadline that its own redirects renewed would never pass. The refusal covers a pipeline
         // that spans it.
@@ -61,6 +68,17 @@ impl Forwarding {
             self.retry_deadlines.insert(slot, now + RETRY_DURATION);
         }
         self.last_redirect_time = now;
+    }
+
+    /// Call if `error` is the reply to a blocking command.
+    pub fn record_blocking_error(&mut self, error: &CommandError) {
+        if let CommandError::Moved { slot, .. } = *error {
+            self.blocking_slots.insert(slot);
+        }
+    }
+
+    pub fn record_scan(&mut self) {
+        self.inspection_deadline = read_time() + INSPECTION_DURATION;
     }
 
     pub fn handle_pipeline_end(&mut self) {
@@ -101,7 +119,9 @@ pub(super) enum Route {
 }
 
 /// The specification, slot and length of each leading request of `input` that has a slot.
-fn iter_requests(mut input: &[u8]) -> impl Iterator<Item = (&'static CommandSpec, Slot, usize)> {
+pub(super) fn iter_requests(
+    mut input: &[u8],
+) -> impl Iterator<Item = (&'static CommandSpec, Slot, usize)> {
     let mut parser = RequestParser::default();
     std::iter::from_fn(move || {
         let request = parser.parse(input).ok()??;
@@ -133,10 +153,41 @@ impl SessionState {
         }
     }
 
+    /// [`Self::is_forwardable`] for a queued command. PUBLISH reaches every node from the owner too.
+    fn is_forwardable_in_transaction(&self, spec: &CommandSpec, slot: Option<Slot>) -> bool {
+        match spec.handler {
+            Handler::Server(ServerCommand::Publish) => self.refusals.find_message_error().is_none(),
+            _ => slot.is_some() && self.is_forwardable(spec),
+        }
+    }
+
+    fn find_client_policy(&self) -> Option<Policy> {
+        let details = self.client.details.lock();
+        let is_inspecting = details.library_name.is_empty()
+            && !self.is_fred
+            && read_time() <= self.forwarding.inspection_deadline;
+        if is_inspecting { Some(Policy::ListedKeys) } else { Policy::from_client(&details) }
+    }
+
+    /// On MOVED, node-redis reloads its map and fails the commands in flight to a drained node. ASK
+    /// makes it keep the connection until SMIGRATED, on which it awaits their replies.
+    pub(super) fn needs_ask_redirect(&self, slot: Slot) -> bool {
+        // Without that permission, it would discard the reply of the executed command.
+        let is_permitted = |spec| self.user.check_command(spec, &[b"asking"]).is_ok();
+        self.forwarding.blocking_slots.contains(&slot)
+            && self.client.details.lock().get_library() == "node-redis"
+            && is_leaving(self.node)
+            && self
+                .find_policy()
+                .and_then(|policy| policy.apply_absence(self.get_absence(slot)))
+                .is_some()
+            && find_command(b"asking").is_some_and(is_permitted)
+    }
+
     /// Returns `None` if no request may be forwarded now.
     pub(super) fn find_policy(&self) -> Option<Policy> {
         let policy = match self.forwarding.hop_count {
-            0 => Policy::from_client(&self.client.details.lock())?,
+            0 => self.find_client_policy()?,
             1..MAX_HOP_COUNT => Policy::Temporary(Duration::MAX),
             _ => return None,
         };
@@ -155,6 +206,9 @@ impl SessionState {
     /// The policy for a slot that is not served here.
     pub(super) fn find_slot_policy(&self, slot: Slot) -> Option<Policy> {
         let policy = self.find_policy().filter(|_| !self.forwarding.is_retry_pending(slot))?;
+        if policy == Policy::ListedKeys && !self.node.slot_history.was_owned_since(slot, 0) {
+            return None;
+        }
         let is_extended =
             matches!(policy, Policy::Temporary(_)) && self.forwarding.is_pipeline_forwarded;
         policy.apply_absence(if is_extended { Duration::ZERO } else { self.get_absence(slot) })
@@ -182,13 +236,15 @@ impl SessionState {
     /// The slot of the open transaction, if a tunnel can carry it.
     fn find_transaction_slot(&self) -> Option<Slot> {
         let transaction = self.transaction.as_ref()?;
-        let slot = transaction.commands.first()?.slot?;
+        let slot = transaction.commands.iter().find_map(|command| command.slot)?;
         let is_forwardable = !transaction.has_error
             && transaction.size_bytes <= MAX_INLINE_COST as u64
             && !self.node.slots.is_served(slot)
             && !self.refusals.contains(SlotScope::One(slot))
-            && (transaction.commands.iter())
-                .all(|command| command.slot == Some(slot) && self.is_forwardable(command.spec));
+            && (transaction.commands.iter()).all(|command| {
+                command.slot.is_none_or(|other| other == slot)
+                    && self.is_forwardable_in_transaction(command.spec, command.slot)
+            });
         (is_forwardable && self.may_forward_transaction(slot)).then_some(slot)
     }
 
@@ -206,10 +262,7 @@ impl SessionState {
         let Some(slot) = slot.filter(|&slot| !self.node.slots.is_served(slot)) else {
             return Route::Local;
         };
-        if self
-            .find_slot_policy(slot)
-            .is_none_or(|policy| policy == Policy::Transactions && !is_exec)
-        {
+        if self.find_slot_policy(slot).is_none_or(|policy| !policy.covers_command(spec)) {
             Route::Local
         } else if !is_exec && !self.is_forwardable(spec) {
             self.forwarding.record_redirect(slot);
@@ -311,7 +364,10 @@ impl SessionState {
                 (Handler::Server(ServerCommand::Exec), _) => transaction_bytes = None,
                 (_, Some(other)) if other != slot => return false,
                 (_, None) if transaction_bytes.is_none() => {}
-                _ if !self.is_forwardable(spec) || transaction_bytes > Some(MAX_INLINE_COST) => {
+                (_, own_slot)
+                    if !self.is_forwardable_in_transaction(spec, own_slot)
+                        || transaction_bytes > Some(MAX_INLINE_COST) =>
+                {
                     return true;
                 }
                 _ => {}
@@ -333,6 +389,7 @@ impl SessionState {
         let (topology, own_id) = (self.node.controller.get_topology(), self.node.ownership.node_id);
         // All commands for one slot must take one tunnel, even if the slot moves meanwhile.
         let mut owners = HashMap::default();
+        let policy = self.find_policy();
         let (mut requests, mut has_new_script) = (Vec::<(NodeId, _, _, _)>::new(), false);
         for (spec, slot, length) in iter_requests(input).take(MAX_COMMAND_COUNT) {
             // A subscriber must be able to read what the publisher wrote before publishing.
@@ -348,6 +405,8 @@ impl SessionState {
             match *owners.entry(slot).or_insert_with(find_owner) {
                 Some(owner)
                     if self.is_forwardable(spec)
+                        && (policy != Some(Policy::ListedKeys)
+                            || Policy::ListedKeys.covers_command(spec))
                         && (is_data_command
                             || requests.iter().all(|request| request.0 == owner))
                         && !is_late_publish
@@ -381,7 +440,10 @@ impl SessionState {
     fn take_transaction_pipeline(&mut self, request_length: usize, later_input: &[u8]) -> Decision {
         let transaction = self.take_transaction().expect("MULTI is open");
         let (commands, is_write) = (transaction.commands, transaction.access != Access::Read);
-        let slot = commands[0].slot.expect("`find_route` has checked the commands");
+        let slot = commands
+            .iter()
+            .find_map(|command| command.slot)
+            .expect("`find_route` has checked the commands");
         let topology = self.node.controller.get_topology();
         let owner = self.node.find_owner(&topology, slot);
         let Some(owner) = owner.filter(|_| !self.would_split_pipeline(slot, later_input, false))

@@ -22,6 +22,7 @@ mod redirect_loop;
 mod refusals;
 mod replies;
 mod reroute;
+mod retry_order;
 mod self_redirect;
 mod state;
 
@@ -43,6 +44,7 @@ use self::pipeline_end::PipelineEnd;
 pub(crate) use self::refusals::SlotScope;
 use self::replies::ReplyQueue;
 use self::reroute::Reroute;
+use self::retry_order::ExpectedRetries;
 pub(crate) use self::state::{ReplyMode, SessionState};
 use crate::client_memory::UNCHARGED_BYTES;
 use crate::clients::{BlockState, Client, Endpoints};
@@ -70,6 +72,8 @@ enum BatchEnd {
     FetchPending,
     /// The next command waits until this time to be redirected: see [`self_redirect`].
     ReadHeld(Time),
+    /// The next command waits for the retry of an earlier one: see [`retry_order`].
+    RetryPending,
 }
 
 /// A driver calls [`Self::advance`] after each read and each wake-up, then sends
@@ -118,7 +122,10 @@ impl Session {
         let node = worker.node;
         let client = node.clients.register(&node.config, &node.client_memory, endpoints, waker);
         worker.statistics.add(Total::AcceptedConnections, 1);
-        Self::from_state(Box::new(SessionState::new(worker, client)))
+        let mut state = Box::new(SessionState::new(worker, client));
+        let reads = node.self_redirects.list_pending_reads(endpoints.remote.ip(), read_time());
+        state.expected_retries = ExpectedRetries::from_reads(reads);
+        Self::from_state(state)
     }
 
     fn from_state(state: Box<SessionState>) -> Self {
@@ -204,6 +211,7 @@ impl Session {
         } else {
             self.execute_buffered_input(received, now);
         }
+        self.report_executed_retry();
         if self.can_take_messages() {
             self.replies.append_buffer(self.client.take_messages());
         }
@@ -312,6 +320,12 @@ impl Session {
                     break BatchEnd::Interrupted;
                 }
             };
+            if !batch.has_fetched
+                && state.must_await_retry(&input[offset..], !self.replies.is_empty())
+            {
+                self.client.wake_after(parking::RETRY_INTERVAL);
+                break BatchEnd::RetryPending;
+            }
             let mut length = request.length;
             let dispatch = batch.dispatch(state, &mut self.replies, &request.arguments);
             drop(request);
@@ -544,7 +558,10 @@ impl Session {
                 self.worker.node.config.max_request_buffer.as_u64() as usize
             }
             Some(_)
-                if !matches!(self.batch_end, BatchEnd::FetchPending | BatchEnd::ReadHeld(_)) =>
+                if !matches!(
+                    self.batch_end,
+                    BatchEnd::FetchPending | BatchEnd::ReadHeld(_) | BatchEnd::RetryPending
+                ) =>
             {
                 0
             }
@@ -563,7 +580,8 @@ impl Session {
             BatchEnd::InputExhausted
             | BatchEnd::HandoffPending
             | BatchEnd::FetchPending
-            | BatchEnd::ReadHeld(_) => false,
+            | BatchEnd::ReadHeld(_)
+            | BatchEnd::RetryPending => false,
             BatchEnd::CommitsPending => !self.has_unfinished_requests(),
             BatchEnd::Interrupted => true,
         };

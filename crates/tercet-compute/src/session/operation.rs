@@ -55,10 +55,18 @@ pub(super) fn start(
         let dependency = result.unwrap_or_else(|error| {
             reply.clear();
             state.record_operation_error(&error);
+            if matches!(spec.handler, Handler::Server(ServerCommand::Exec)) {
+                state.record_transaction_error(&error);
+            } else if spec.flags.contains(CommandFlags::BLOCKING) {
+                state.forwarding.record_blocking_error(&error);
+            }
             let writer = &mut ReplyWriter::new(&mut reply, state.protocol);
             state.write_rejection(Some(spec), &error, writer);
             None
         });
+        if matches!(spec.handler, Handler::Server(ServerCommand::Scan)) {
+            state.forwarding.record_scan();
+        }
         if let Some(scope) = write_scope {
             state.refusals.record_write_reply(scope);
         }

@@ -226,9 +226,13 @@ impl SessionState {
 
 /// Whether `client` may have [half-closed](super::disconnection) because the node's slots have left.
 pub(super) fn expects_redirects(node: &Node, client: &Client) -> bool {
+    client.is_ioredis() && is_leaving(node)
+}
+
+/// Whether `node` is giving up all its slots.
+pub(super) fn is_leaving(node: &Node) -> bool {
     let topology = node.controller.get_topology();
-    client.is_ioredis()
-        && topology.compute_nodes.get(&node.ownership.node_id).is_some_and(|own| !own.is_active())
+    topology.compute_nodes.get(&node.ownership.node_id).is_some_and(|own| !own.is_active())
 }
 
 /// Keeps every request of `client` that has not started from executing.

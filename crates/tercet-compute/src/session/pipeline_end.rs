@@ -125,13 +125,17 @@ impl Session {
             (drain_time.is_some(), drain_time.unwrap_or(end.drain_time));
     }
 
+    #[inline]
+    pub fn is_pipeline_end_awaited(&self) -> bool {
+        self.pipeline_end.is_awaited
+            || self.client.has_move_reports()
+            || self.state.as_ref().is_some_and(|state| state.awaits_pipeline_end())
+    }
+
     /// Call between [`Self::advance`] and the send. Without these calls, a refusal never ends.
     #[inline]
     pub fn update_pipeline_end(&mut self) {
-        if self.pipeline_end.is_awaited
-            || self.client.has_move_reports()
-            || self.state.as_ref().is_some_and(|state| state.awaits_pipeline_end())
-        {
+        if self.is_pipeline_end_awaited() {
             self.await_pipeline_end();
         }
     }

@@ -3,7 +3,9 @@
 //!
 //! Some clients hand a MOVED in a pipeline to the application, so the read must arrive alone. It is
 //! then held briefly: its retry must not follow a write that the client had already sent after it.
+//! For ioredis 6, a write that arrives later still [waits for the retry](super::retry_order).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tercet_commands::{CommandError, CommandResult, Handler, resolve_command};
@@ -12,17 +14,20 @@ use tercet_log::{Slot, Time};
 use super::dispatch::reject_request;
 use super::forward::has_only_slots;
 use super::{BatchEnd, ReplyMode, Session, SessionState};
+use crate::clients::RedirectedRead;
 use crate::config::split_address;
 use crate::replication::read_time;
 
 const HOLD_DURATION: Duration = Duration::from_millis(2);
 /// A client has acted on a redirect within this time.
-const REPLACEMENT_DURATION: Duration = Duration::from_secs(1);
+pub(super) const REPLACEMENT_DURATION: Duration = Duration::from_secs(1);
 
 /// ioredis 6 replaces a connection that redirects to itself. A WATCH that it has sent meanwhile
 /// would succeed, and then not protect the transaction on the new connection.
 pub(super) struct Replacement {
-    deadline: Time,
+    pub deadline: Time,
+    /// Set if the client will repeat a read on its new connection.
+    pub read: Option<Arc<RedirectedRead>>,
     /// If this request arrives again, the client has kept the connection.
     redirected_watch: Vec<u8>,
 }
@@ -77,7 +82,11 @@ impl Session {
         }
         let error = state.try_make_self_redirect(slot, &input[..length], now)?;
         reject_request(state, &mut self.replies, Some(spec), arguments[0], error);
-        state.expect_replacement();
+        let read = state.client.details.lock().reconnects_on_self_redirect().then(|| {
+            let deadline = now + REPLACEMENT_DURATION;
+            node.self_redirects.add_pending_read(&state.client, slot, &input[..length], deadline)
+        });
+        state.expect_replacement(read);
         self.client.redirect_deadline.store(Time(0));
         (self.scanned_length, self.fetched_length) = (0, 0);
         if length == input.len() {
@@ -101,18 +110,18 @@ impl SessionState {
     }
 
     /// Call after a self-redirect. Returns whether the client may now replace the connection.
-    fn expect_replacement(&mut self) -> bool {
+    fn expect_replacement(&mut self, read: Option<Arc<RedirectedRead>>) -> bool {
         let is_ioredis = self.client.is_ioredis();
         let deadline = read_time() + REPLACEMENT_DURATION;
-        self.replacement =
-            is_ioredis.then(|| Box::new(Replacement { deadline, redirected_watch: Vec::new() }));
+        self.replacement = is_ioredis
+            .then(|| Box::new(Replacement { deadline, read, redirected_watch: Vec::new() }));
         is_ioredis
     }
 
     /// For a request that was not forwarded before `slot` returned. After TRYAGAIN, ioredis would send
     /// each command of the pipeline to a random node.
     pub(super) fn find_return_redirect(&mut self, slot: Slot) -> Option<CommandError> {
-        (self.node.slots.is_served(slot) && self.expect_replacement())
+        (self.node.slots.is_served(slot) && self.expect_replacement(None))
             .then(|| self.make_self_redirect(slot))
     }
 

@@ -13,6 +13,7 @@ use super::memory_account::MemoryAccount;
 use super::redirect_loop::RepeatedRedirects;
 use super::refusals::{Refusals, SlotScope};
 use super::reroute::Reroute;
+use super::retry_order::ExpectedRetries;
 use super::self_redirect::Replacement;
 use crate::acl::{Denial, User};
 use crate::clients::Client;
@@ -81,6 +82,7 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub(super) reroute: Reroute,
     /// The last self-redirect, if it makes the client replace this connection.
     pub(super) replacement: Option<Box<Replacement>>,
+    pub(super) expected_retries: Option<Box<ExpectedRetries>>,
     pub(super) repeated_redirects: RepeatedRedirects,
     /// A write got UNKNOWNOUTCOME since the last WAIT.
     pub has_unknown_outcome: bool,
@@ -129,6 +131,7 @@ impl SessionState {
             forwarding: Forwarding::default(),
             reroute: Reroute::default(),
             replacement: None,
+            expected_retries: None,
             repeated_redirects: RepeatedRedirects::default(),
             has_unknown_outcome: false,
             is_fred: false,
@@ -324,10 +327,15 @@ impl SessionState {
         reply: &mut ReplyWriter,
     ) {
         let offset = reply.get_offset();
-        match self.needs_cluster_down(error) {
+        match error {
             // ioredis repeats a pipeline only if all its errors have the same text.
-            true => reply.write_error("CLUSTERDOWN The slot's owner or storage is unavailable"),
-            false => error.write_to(reply),
+            _ if self.needs_cluster_down(error) => {
+                reply.write_error("CLUSTERDOWN The slot's owner or storage is unavailable")
+            }
+            CommandError::Moved { slot, host, port } if self.needs_ask_redirect(*slot) => {
+                reply.write_error(format!("ASK {slot} {host}:{port}"))
+            }
+            _ => error.write_to(reply),
         }
         self.worker.statistics.record_error(&reply.buffer[offset..]);
         if let Some(spec) = spec {

@@ -162,7 +162,10 @@ impl Slots {
     ) -> Result<LockedSlot, AdmissionError> {
         let cell = self.get_cell(slot);
         let Poll::Ready(state) = cell.state.poll_lock(waker) else {
-            return Err(AdmissionError::Locked);
+            return Err(match self.is_removal_overdue(slot) {
+                true => AdmissionError::NotServed { since: None },
+                false => AdmissionError::Locked,
+            });
         };
         if !cell.is_served.load(Relaxed) {
             return Err(AdmissionError::NotServed { since: Some(state.interruption_time) });

@@ -5,15 +5,20 @@ mod empty;
 mod lock;
 mod observers;
 mod prefetch;
+mod removal;
 mod store;
 mod waiter;
 
+use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::task::Poll;
 
 use crossbeam_utils::atomic::AtomicCell;
+use parking_lot::Mutex;
 use tercet_data::SlotTable;
 use tercet_log::{SLOT_COUNT, Slot, Time};
 
@@ -72,6 +77,8 @@ struct SlotCell {
     is_served: AtomicBool,
     /// An ownership change waits for the lock, so a long script must abort.
     is_change_pending: AtomicBool,
+    /// Overrides `is_served`: see [`removal`]. Written under the lock of `pending_removals`.
+    is_removal_overdue: AtomicBool,
     has_undo_records: AtomicBool,
     /// A client's command has found the slot locked since this was last cleared.
     has_waiting_command: AtomicBool,
@@ -102,6 +109,8 @@ pub struct Slots {
     /// When a slot was last taken from this node without a handoff, or `Time(0)`.
     pub(crate) last_loss_time: AtomicCell<Time>,
     last_interruption_time: AtomicCell<Time>,
+    /// When each slot began to wait for its removal, until that is done or overdue.
+    pending_removals: Mutex<BTreeMap<Slot, Time>>,
     pub(crate) empty_slots: EmptySlots,
     pub(crate) key_statistics: KeyStatistics,
     pub(crate) tracking: Tracking,
@@ -118,6 +127,7 @@ impl Slots {
             deallocator: Deallocator::start()?,
             last_loss_time: AtomicCell::default(),
             last_interruption_time: AtomicCell::default(),
+            pending_removals: Mutex::default(),
             empty_slots: EmptySlots::new(),
             key_statistics: KeyStatistics::default(),
             tracking: Tracking::default(),
@@ -199,12 +209,17 @@ impl Slots {
     }
 
     pub(crate) fn is_served(&self, slot: Slot) -> bool {
-        self.get_cell(slot).is_served.load(Relaxed)
+        !self.is_removal_overdue(slot) && self.get_cell(slot).is_served.load(Relaxed)
     }
 
-    /// Calls `action` under the slot's lock if the slot has observers, whether served or held.
+    /// Calls `action` under the slot's lock if the slot has observers, whether served or held. It gives
+    /// up if their removal is overdue.
     pub(crate) async fn update_observers(&self, slot: Slot, action: impl FnOnce(&mut Observers)) {
-        let mut state = self.get_cell(slot).state.lock().await;
+        let lock = poll_fn(|context| match self.get_cell(slot).state.poll_lock(context.waker()) {
+            Poll::Pending if self.is_removal_overdue(slot) => Poll::Ready(None),
+            poll => poll.map(Some),
+        });
+        let Some(mut state) = lock.await else { return };
         if let Some(observers) = state.owned.as_mut().and_then(|owned| owned.observers.as_mut()) {
             action(observers);
         }

@@ -76,6 +76,10 @@ impl SlotStore for Slots {
         })
     }
 
+    fn announce_removal(&self, slot: Slot) {
+        self.pending_removals.lock().entry(slot).or_insert_with(read_time);
+    }
+
     fn remove_slot(&self, slot: Slot) -> BoxFuture<'_, Option<Box<(SlotTable, LogPosition)>>> {
         Box::pin(async move {
             let mut state = self.lock_for_change(slot).await;
@@ -85,7 +89,9 @@ impl SlotStore for Slots {
             self.subscriptions.has_foreign_channel.notify_one();
             let log = state.owned.as_ref().map(|owned| &owned.log);
             let position = log.map(|log| LogPosition { epoch: log.epoch(), lsn: log.commit_lsn() });
-            let (mut table, position) = self.remove_table(slot, &mut state).zip(position)?;
+            let table = self.remove_table(slot, &mut state);
+            self.finish_removal(slot);
+            let (mut table, position) = table.zip(position)?;
             table.advance_commit(position.lsn);
             if !table.roll_back_uncommitted() {
                 self.deallocator.drop_in_background(table);

@@ -138,19 +138,20 @@ fn node_describes_every_key_that_its_scan_lists() {
     let mut client = Client::connect_to_owner(&cluster, "a");
     client.assert_replies("SET a 1", "+OK");
     crate::support::drain_owner(&cluster, "a");
-    let (mut cursor, mut outcome) = ("0".to_owned(), Ok(()));
+    let (mut cursor, mut key_count) = ("0".to_owned(), 0);
     loop {
         let reply = client.call(&format!("SCAN {cursor} COUNT 10000"));
         let [next_cursor, keys] = reply.as_array().unwrap() else { panic!("{reply:?}") };
-        if !keys.as_array().unwrap().is_empty()
-            && let Some(error) = client.call("TYPE a").as_error()
-        {
-            assert!(error.starts_with("MOVED"), "{error}");
-            outcome = Err(error.to_owned());
+        if !keys.as_array().unwrap().is_empty() {
+            client.assert_replies("TYPE a\nSTRLEN a", "+string | 1");
+            key_count += 1;
         }
         cursor = next_cursor.as_str().unwrap().to_owned();
         if cursor == "0" {
-            return tercet_testkit::expect_known_failure(outcome);
+            break;
         }
     }
+    assert_eq!(key_count, 1);
+    client
+        .assert_replies("GET a\nSET a 2\nGET a\nGET b", "'1' | -MOVED... | -MOVED... | -MOVED...");
 }

@@ -152,12 +152,39 @@ fn ioredis_is_not_redirected_to_a_failed_node() {
 #[test]
 fn write_in_flight_does_not_overtake_a_read_that_is_redirected_to_the_same_node() {
     let cluster = Cluster::start();
-    let mut client = connect_as(&cluster, "ioredis");
+    let mut client =
+        Client::connect_to_owner(&cluster, HEALTHY_KEY).set_library("ioredis", "5.11.1");
     pause_owner(&cluster);
     client.assert_replies("GET a", "-MOVED...");
     tercet_testkit::expect_known_failure(match client.call("DEL a").as_integer() {
         Some(_) => Err("DEL executed before the retry of GET".into()),
         None => Ok(()),
+    });
+}
+
+#[test]
+fn write_in_flight_waits_for_the_retry_of_a_read_on_a_new_connection() {
+    wait_until("the read is repeated in time", DEFAULT_TIMEOUT, || {
+        let cluster = Cluster::start();
+        let address = &cluster.node(cluster.find_owner(HEALTHY_KEY)).address;
+        let connect = || Client::connect(address).set_library("ioredis", "6.2.0");
+        let mut client = connect();
+        client.assert_replies("SET a 1", "+OK");
+        pause_owner(&cluster);
+        let start = std::time::Instant::now();
+        client.assert_replies("GET a", "-MOVED...");
+        client.send("INCR a");
+        client.0.close_output().unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        let mut new_client = connect();
+        let value = new_client.call("GET a\nINCR a\nGET a");
+        let is_in_time = start.elapsed().as_secs() < 1;
+        if is_in_time {
+            assert_eq!(value.as_str(), Some("1"));
+            client.assert_received("2");
+            new_client.assert_received("3 | '3'");
+        }
+        is_in_time
     });
 }
 

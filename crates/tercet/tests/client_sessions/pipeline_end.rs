@@ -227,6 +227,52 @@ fn long_command_is_undone_and_redirected_for_a_handoff() {
     assert_eq!(exists.as_integer(), Some(i64::from(reply.as_error().is_none())));
 }
 
+/// Checks that the other clients of slot `a` learn of `move_slot` before a long command ends.
+fn check_redirects_during_long_command(move_slot: impl Fn(&Cluster)) {
+    let cluster = Cluster::start();
+    let [mut client, mut blocked, mut subscriber, mut tracker, mut waiting, mut observer] =
+        [(); 6].map(|()| Client::connect_to_owner(&cluster, "a"));
+    let fill = "for n = 1, 100000 do redis.call('ZADD', KEYS[1], n, n) end";
+    assert_eq!(client.0.call(["EVAL", fill, "1", "a"]).as_error(), None);
+    tracker.call("HELLO 3");
+    tracker.assert_replies("CLIENT TRACKING ON\nGET {a}cached", "+OK | null");
+    subscriber.call("SSUBSCRIBE a");
+    blocked.send("BLPOP {a}list 0");
+    observer.wait_for_blocked_clients(1);
+    // This takes minutes.
+    client.send(&format!("ZUNIONSTORE {{a}}result 16000{}", " a".repeat(16_000)));
+    observer.wait_for_reply("CLIENT LIST", "cmd=zunionstore");
+    waiting.send("INCR {a}count");
+    move_slot(&cluster);
+    for (mut other, expected) in [
+        (blocked, "-..."),
+        (subscriber, "['sunsubscribe'..."),
+        (tracker, ">['invalidate'..."),
+        (waiting, "-..."),
+    ] {
+        other.0.set_timeout(Duration::from_secs(10));
+        other.assert_received(expected);
+    }
+    observer.wait_for_reply("GET {a}count", "MOVED");
+}
+
+#[test]
+fn handoff_is_reported_during_a_long_command() {
+    check_redirects_during_long_command(|cluster| drain_owner(cluster, "a"));
+}
+
+#[test]
+fn takeover_is_reported_during_a_long_command() {
+    check_redirects_during_long_command(|cluster| {
+        let owner = cluster.find_owner("a");
+        cluster.run_command(&["freeze-moves"]);
+        cluster.pause(owner);
+        let mut client = cluster.connect().with_timeout(Duration::from_millis(500));
+        client.call_until_success(["SET", "{a}cached", "new"]);
+        cluster.resume(owner);
+    });
+}
+
 #[test]
 fn redis_rs_pipeline_is_executed_or_redirected_as_a_whole() {
     const COMMAND_COUNT: usize = 20;
@@ -389,4 +435,73 @@ fn long_ioredis_pipeline_for_two_slots_is_forwarded_as_a_whole() {
     let mut client = connect_as(&cluster, "ioredis", "5.11.1");
     client.send(&format!("{}INCR c", "INCR b\n".repeat(COMMAND_COUNT)));
     (1..=COMMAND_COUNT).chain([1]).for_each(|count| client.assert_received(&count.to_string()));
+}
+
+#[test]
+fn withheld_reply_does_not_delay_the_next_segment_of_a_client_with_nagles_algorithm() {
+    use std::io::{BufRead, BufReader, Write};
+    /// Below Linux's shortest delay of an acknowledgement.
+    const MAX_DELAY: Duration = Duration::from_millis(30);
+    let cluster = Cluster::start();
+    let mut observer = Client::connect_to_owner(&cluster, "a");
+    let address = &cluster.node(cluster.find_owner("a")).address;
+    let has_prompt_attempt = (0..50).any(|attempt| {
+        let mut stream = std::net::TcpStream::connect(address).unwrap();
+        let mut lines = BufReader::new(stream.try_clone().unwrap()).lines();
+        // The kernel delays acknowledgements only after the first exchanges.
+        for _ in 0..20 {
+            stream.write_all(b"CLIENT ID\nINFO server\nPING\n").unwrap();
+            lines.find(|line| line.as_ref().unwrap() == "+PONG");
+        }
+        let start = Instant::now();
+        stream.write_all(b"INCR b\n").unwrap();
+        stream.write_all(format!("CLIENT SETNAME attempt{attempt}\n").as_bytes()).unwrap();
+        observer.wait_for_reply("CLIENT LIST", &format!("name=attempt{attempt} "));
+        start.elapsed() < MAX_DELAY
+    });
+    assert!(has_prompt_attempt);
+}
+
+#[test]
+fn transaction_with_a_message_is_forwarded() {
+    let cluster = Cluster::start();
+    let mut subscriber = Client::connect_to_owner(&cluster, "a");
+    subscriber.call("SUBSCRIBE c");
+    connect_as(&cluster, "SE.Redis", "2.8.58")
+        .assert_replies("MULTI\nPUBLISH c 1\nINCR b\nEXEC", "+OK | +QUEUED | +QUEUED | [0, 1]");
+    subscriber.assert_received("['message', 'c', '1']");
+}
+
+#[test]
+fn ioredis_gets_the_redirect_of_a_transaction_ahead_of_a_later_command() {
+    let cluster = Cluster::start();
+    for _ in 0..10 {
+        let mut client = connect_as(&cluster, "ioredis", "6.2.0");
+        let start = Instant::now();
+        client.assert_replies(
+            "MULTI\nINCR b\nEXEC\nINCR b",
+            "+OK | -MOVED... | -EXECABORT... | -MOVED...",
+        );
+        assert!(start.elapsed() >= Duration::from_millis(10), "the redirects were sent together");
+    }
+}
+
+#[test]
+fn blocked_node_redis_client_keeps_its_map_in_a_drain_if_it_may_send_asking() {
+    let cluster = Cluster::start();
+    let mut observer = Client::connect_to_owner(&cluster, "a");
+    observer.assert_replies("ACL SETUSER restricted on nopass ~* +@all -asking", "+OK");
+    let clients = [("default", "-ASK 15495 ..."), ("restricted", "-MOVED 15495 ...")].map(
+        |(user, expected)| {
+            let mut client = connect_as(&cluster, "node-redis", "6.4.0");
+            client.call(&format!("HELLO 3 AUTH {user} x"));
+            client.assert_replies("CLIENT MAINT_NOTIFICATIONS ON\nBLPOP {a}list 0\nINCR a", "+OK");
+            (client, expected)
+        },
+    );
+    observer.wait_for_blocked_clients(2);
+    drain_owner(&cluster, "a");
+    for (mut client, expected) in clients {
+        client.assert_received(&format!("{expected} | {expected}"));
+    }
 }

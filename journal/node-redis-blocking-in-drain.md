@@ -1,0 +1,9 @@
+# A drain failed the commands of a node-redis client that used BLPOP
+
+- **Found by** independent testing of clients (model-run).
+- **Symptom.** "Disconnects client" for BLPOP and other commands.
+- **Cause.** A blocking command is not forwarded. On its MOVED, node-redis reloads the map and destroys the drained node's connection.
+- **Fix.** A draining node answers ASK for that slot, for the 2 s in which it forwards. node-redis follows it without a reload, and closes the
+  connection in order on SMIGRATED. A user that may not send ASKING still gets MOVED, because the client would discard the popped element.
+- **Tests.** `pipeline_end::blocked_node_redis_client_keeps_its_map_in_a_drain_if_it_may_send_asking`, and the compatibility test
+  `node_redis_with_blocking_commands_gets_no_error_in_a_drain`.

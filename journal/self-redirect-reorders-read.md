@@ -1,0 +1,13 @@
+# A read that was redirected to its own node saw a later write
+
+- **Found by** independent testing of clients (model-run).
+- **Symptom.** After another node's crash, ioredis's GET returned the result of a DEL that it had sent 10 ms later.
+- **Cause.** The write was in flight when the read got its MOVED, and executed before the retry.
+- **Fix.** ioredis 6 repeats the read on a new connection. Writes for that slot on the old one wait for it, for up to 1 s, and the new
+  connection's later requests wait for them. go-redis has one caller per connection, so nothing follows its read.
+- **Rejected.** Refusing the write lets the next one overtake it. Answering the retry with a saved reply could give another client a stale value.
+  Without the redirect, ioredis never leaves a silent node.
+- **Not fixed.** Version 5 repeats the read on the same connection, behind the write. There it has the same bytes as a second read that must see
+  the write, so no reply is right for both. The same holds for version 6 if `scaleReads` sends the retry to an existing connection.
+- **Tests.** `map_reload::write_in_flight_waits_for_the_retry_of_a_read_on_a_new_connection`.
+  `write_in_flight_does_not_overtake_a_read_that_is_redirected_to_the_same_node` is expected to fail.
