@@ -36,7 +36,8 @@ pub trait SlotStore: Send + Sync {
     /// Executes the slot's commands from now on. If its table was abandoned, it stays unserved.
     fn serve_slot(&self, log: Arc<SlotLog>) -> BoxFuture<'_, ()>;
 
-    /// Call when [`Self::remove_slot`] is queued. Clients are redirected even if that has to wait.
+    /// Call once the slot has left, ahead of [`Self::remove_slot`]. Clients are redirected even if
+    /// that has to wait for the lock.
     fn announce_removal(&self, slot: Slot);
 
     /// Redirects the slot's blocked clients, fails its watches, invalidates its cached keys and ends

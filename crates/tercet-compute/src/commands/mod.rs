@@ -180,9 +180,7 @@ impl ServerContext<'_> {
             PubsubShardChannels => self.execute_pubsub_channels(Shard, arguments)?,
             PubsubNumSub => self.execute_pubsub_numsub(Global, operands),
             PubsubShardNumSub => self.execute_pubsub_numsub(Shard, operands),
-            PubsubNumPat => {
-                self.reply.write_count(self.node.slots.subscriptions.count_channels(Pattern));
-            }
+            PubsubNumPat => self.execute_pubsub_numpat(),
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! The Pub/Sub commands.
 
-use tercet_commands::{CommandError, CommandResult, check_glob};
+use tercet_commands::{CommandError, CommandResult, check_glob, matches_glob};
 
 use super::{Origin, ServerContext};
 use crate::pubsub::ChannelKind;
@@ -73,15 +73,32 @@ impl ServerContext<'_> {
         }
         let pattern = arguments.get(2).copied();
         pattern.map(check_glob).transpose()?;
-        self.reply.write_bulk_array(self.node.slots.subscriptions.find_channels(kind, pattern));
+        let (role, mut channels) = (self.session.client.endpoints.role, Vec::new());
+        self.node.slots.subscriptions.visit_channels(kind, role, |channel| {
+            if pattern.is_none_or(|glob| matches_glob(glob, channel)) {
+                channels.push(channel.clone());
+            }
+        });
+        self.reply.write_bulk_array(channels);
         Ok(())
     }
 
+    pub(super) fn execute_pubsub_numpat(&mut self) {
+        let (role, mut pattern_count) = (self.session.client.endpoints.role, 0);
+        self.node
+            .slots
+            .subscriptions
+            .visit_channels(ChannelKind::Pattern, role, |_| pattern_count += 1);
+        self.reply.write_count(pattern_count);
+    }
+
     pub(super) fn execute_pubsub_numsub(&mut self, kind: ChannelKind, channels: &[&[u8]]) {
+        let (subscriptions, role) =
+            (&self.node.slots.subscriptions, self.session.client.endpoints.role);
         self.reply.write_array_header(channels.len() * 2);
         for channel in channels {
             self.reply.write_bulk(channel);
-            self.reply.write_count(self.node.slots.subscriptions.count_subscribers(kind, channel));
+            self.reply.write_count(subscriptions.count_endpoint_subscribers(kind, channel, role));
         }
     }
 }

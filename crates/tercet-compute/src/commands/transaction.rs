@@ -54,6 +54,15 @@ pub(crate) struct Watches {
 }
 
 impl Watches {
+    pub fn contains_slot(&self, slot: Slot) -> bool {
+        self.commands.iter().any(|command| command.slot == Some(slot))
+    }
+
+    /// Makes EXEC reply null.
+    pub fn mark_failed(&self) {
+        self.flag.store(true, Relaxed);
+    }
+
     fn collect_other_slots(&self, slot: Option<Slot>) -> BTreeSet<Slot> {
         let slots = self.commands.iter().filter_map(|command| command.slot);
         slots.filter(|&other| Some(other) != slot).collect()
@@ -119,11 +128,9 @@ impl SessionState {
     /// Whether a command for `slot` is queued although the slot refuses requests. EXEC then replies
     /// null: a client that repeats a refused transaction by itself does not repeat its WATCH.
     pub fn defers_refusal(&self, spec: &CommandSpec, slot: Slot) -> bool {
-        let is_watched =
-            |watches: &Watches| watches.commands.iter().any(|command| command.slot == Some(slot));
         self.transaction.is_some()
             && !matches!(spec.handler, Handler::Server(ServerCommand::Watch))
-            && self.watches.as_ref().is_some_and(is_watched)
+            && self.watches.as_ref().is_some_and(|watches| watches.contains_slot(slot))
     }
 }
 

@@ -11,6 +11,8 @@ const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// ioredis gets no MOVED until the pipelines that it queued during a handoff have been sent, and the
 /// slot map is no longer delayed. It would reject the former, and use up its retries on the latter.
 const SETTLING_DURATION: Duration = Duration::from_millis(500);
+/// A client can leave a WATCH open for good, since its UNWATCH may go to any node.
+const WATCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A forwarded request teaches the client nothing, so each policy leaves it a way to the new map.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +33,9 @@ pub(crate) enum Policy {
     /// Reads of this node's former slots, just after a SCAN, which lists their keys too.
     /// `redis-cli --bigkeys` and `--hotkeys` exit on MOVED.
     ListedKeys,
+    /// Reads of the slots that the connection watches. After a MOVED, ioredis and GLIDE would send
+    /// the transaction to the new owner, where it has no WATCH. The next WATCH is redirected.
+    WatchedSlots,
 }
 
 impl Policy {
@@ -55,7 +60,9 @@ impl Policy {
     pub fn covers_command(self, spec: &CommandSpec) -> bool {
         match self {
             Self::Transactions => matches!(spec.handler, Handler::Server(ServerCommand::Exec)),
-            Self::ListedKeys => spec.is_pure_read() && matches!(spec.handler, Handler::Data(_)),
+            Self::ListedKeys | Self::WatchedSlots => {
+                spec.is_pure_read() && matches!(spec.handler, Handler::Data(_))
+            }
             _ => true,
         }
     }
@@ -69,6 +76,7 @@ impl Policy {
     pub fn apply_absence(self, absence: Duration) -> Option<Self> {
         match self {
             Self::Temporary(duration) if absence > duration => None,
+            Self::WatchedSlots if absence > WATCH_TIMEOUT => None,
             Self::MultiSlotPipelines if absence <= SETTLING_DURATION => {
                 Some(Self::Temporary(SETTLING_DURATION))
             }

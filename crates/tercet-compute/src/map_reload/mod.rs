@@ -6,7 +6,7 @@
 mod handoffs;
 mod stale_map;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tercet_cluster::{Owner, Topology};
@@ -54,7 +54,7 @@ pub(crate) async fn announce_takeovers(node: &'static Node) {
             if let Some(push) =
                 encode_push(0, &find_takeovers(&previous, &current), &previous, &current)
             {
-                report_takeovers(node, &push);
+                report_takeovers(node, &previous, &push);
             }
         }
         previous = current;
@@ -85,7 +85,15 @@ fn add_moves(moves: &mut Moves, source: NodeId, range: SlotRange, topology: &Top
     }
 }
 
-fn report_takeovers(node: &Node, push: &[u8]) {
+/// Whether one node has all slots. Its clients need not be cluster-aware.
+fn has_single_owner(topology: &Topology) -> bool {
+    let owners = topology.slots.ranges().iter().filter_map(|range| range.1.advertised_owner);
+    BTreeSet::from_iter(owners.map(|owner| owner.node)).len() == 1
+}
+
+fn report_takeovers(node: &Node, previous: &Topology, push: &[u8]) {
+    // A client whose map has only the failed node is connected to no other.
+    let may_redirect = !has_single_owner(previous);
     let redirect_deadline = read_time() + REDIRECT_TIMEOUT;
     node.self_redirects.clear();
     node.slots.subscriptions.deliver(STACK_EXCHANGE_CHANNEL, b"*");
@@ -95,7 +103,10 @@ fn report_takeovers(node: &Node, push: &[u8]) {
         let would_lose_replies =
             node.config.tls_certificate.is_some() && details.reconnects_on_self_redirect();
         // go-redis asks for the push, but by default does not act on it.
-        if REDIRECTED_LIBRARIES.contains(&details.get_library()) && !would_lose_replies {
+        if may_redirect
+            && REDIRECTED_LIBRARIES.contains(&details.get_library())
+            && !would_lose_replies
+        {
             client.redirect_deadline.store(redirect_deadline);
         }
         if details.accepts_maintenance_pushes {

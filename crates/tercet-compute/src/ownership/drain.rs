@@ -101,6 +101,9 @@ impl Drain {
             {
                 self.held_logs.push((log, Instant::now()));
             } else {
+                if self.is_taken_over(&log) {
+                    self.slots.announce_removal(log.slot());
+                }
                 self.pending_holds.push((log, hold));
             }
         }
@@ -136,6 +139,12 @@ impl Drain {
                 .get(slot)
                 .is_some_and(|placement| placement.handoff.is_some())
             && self.slots.try_preempt_command(slot)
+    }
+
+    fn is_taken_over(&self, log: &SlotLog) -> bool {
+        let topology = self.controller.get_topology();
+        let owner = topology.slots.get(log.slot()).and_then(|placement| placement.advertised_owner);
+        owner.is_some_and(|owner| owner.epoch > log.epoch())
     }
 
     fn is_change_planned(&self, slot: Slot) -> bool {

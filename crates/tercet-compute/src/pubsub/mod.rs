@@ -19,7 +19,6 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use ahash::HashMap;
 use parking_lot::RwLock;
 use smallvec::SmallVec;
-use tercet_commands::matches_glob;
 use tercet_log::{Epoch, NodeId, SLOT_COUNT, Slot, SlotRange};
 use tercet_resp::{ReplyWriter, hash_slot};
 use tokio::sync::{Notify, watch};
@@ -31,6 +30,7 @@ pub(crate) use self::move_policy::may_subscribe_anywhere;
 pub(crate) use self::outbox::{Message, Outbox, Publication};
 use self::patterns::PatternIndex;
 use crate::clients::Client;
+use crate::replica_endpoint::EndpointRole;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ChannelKind {
@@ -224,9 +224,33 @@ impl Subscriptions {
         self.registry.read().channels[kind as usize].len()
     }
 
-    pub fn find_channels(&self, kind: ChannelKind, pattern: Option<&[u8]>) -> Vec<Name> {
-        let is_match = |channel: &&Name| pattern.is_none_or(|glob| matches_glob(glob, channel));
-        self.registry.read().channels[kind as usize].keys().filter(is_match).cloned().collect()
+    /// Cluster clients add up the answers of both ports, so each reports only its own subscribers.
+    pub fn count_endpoint_subscribers(
+        &self,
+        kind: ChannelKind,
+        channel: &[u8],
+        role: EndpointRole,
+    ) -> usize {
+        let registry = self.registry.read();
+        registry
+            .get_subscribers(kind, channel)
+            .iter()
+            .filter(|client| client.endpoints.role == role)
+            .count()
+    }
+
+    /// Calls `visit` for each channel that has a subscriber on the port with `role`.
+    pub fn visit_channels(
+        &self,
+        kind: ChannelKind,
+        role: EndpointRole,
+        mut visit: impl FnMut(&Name),
+    ) {
+        for (channel, subscribers) in &self.registry.read().channels[kind as usize] {
+            if subscribers.iter().any(|client| client.endpoints.role == role) {
+                visit(channel);
+            }
+        }
     }
 }
 

@@ -39,7 +39,7 @@ impl MovePolicy {
 /// Whether SSUBSCRIBE is accepted for any slots. After a reconnection, these libraries subscribe by
 /// their old map, and Lettuce names all of a connection's channels in one command.
 pub(crate) fn may_subscribe_anywhere(client: &Client) -> bool {
-    matches!(client.details.lock().get_library(), "go-redis" | "jedis" | "Lettuce")
+    matches!(client.details.lock().get_library(), "go-redis" | "jedis" | "Lettuce" | "redis-py")
 }
 
 /// Whether the last command is one that redis-rs sends by itself, while it reloads its map.

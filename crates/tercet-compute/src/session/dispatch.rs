@@ -116,7 +116,15 @@ impl Batch {
                 check_map_request(state.node, &state.client)?
             }
             (Handler::Server(Watch), Some(slot)) if state.transaction.is_none() => {
-                state.check_watch_connection(slot, arguments)?
+                state.check_watch_connection(slot, arguments)?;
+                self.retained_slot = None;
+                if state.extends_moved_watch(slot) {
+                    state.watches.as_ref().inspect(|watches| watches.mark_failed());
+                    let offset = replies.get_offset();
+                    replies.get_writer(state.protocol).write_ok();
+                    replies.finish_reply(offset, None, state.finish_command());
+                    return Ok(Dispatch::Completed);
+                }
             }
             (Handler::Server(Exec), _) if state.must_await_earlier_requests(spec) => {
                 return Ok(Dispatch::CommitsPending);

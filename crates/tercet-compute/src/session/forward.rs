@@ -162,6 +162,9 @@ impl SessionState {
     }
 
     fn find_client_policy(&self) -> Option<Policy> {
+        if self.watches.is_some() {
+            return Some(Policy::WatchedSlots);
+        }
         let details = self.client.details.lock();
         let is_inspecting = details.library_name.is_empty()
             && !self.is_fred
@@ -177,6 +180,7 @@ impl SessionState {
         self.forwarding.blocking_slots.contains(&slot)
             && self.client.details.lock().get_library() == "node-redis"
             && is_leaving(self.node)
+            && self.watches.is_none()
             && self
                 .find_policy()
                 .and_then(|policy| policy.apply_absence(self.get_absence(slot)))
@@ -195,18 +199,23 @@ impl SessionState {
         let loss_time = self.node.slots.last_loss_time.load();
         let is_current = self.node.continuity.are_requests_recent(read_time())
             && (loss_time == Time(0) || self.client.creation_time > loss_time + BACKLOG_DURATION);
-        let is_stateless = self.watches.is_none()
-            && self.tracking.is_none()
+        let is_stateless = self.tracking.is_none()
             && self.reply_mode == ReplyMode::On
             && !self.is_no_touch
             && !self.refusals.has_failed_write();
-        (is_current && is_stateless).then_some(policy)
+        // An old read changes nothing.
+        ((is_current || policy == Policy::WatchedSlots) && is_stateless).then_some(policy)
     }
 
     /// The policy for a slot that is not served here.
     pub(super) fn find_slot_policy(&self, slot: Slot) -> Option<Policy> {
         let policy = self.find_policy().filter(|_| !self.forwarding.is_retry_pending(slot))?;
-        if policy == Policy::ListedKeys && !self.node.slot_history.was_owned_since(slot, 0) {
+        let is_covered = match (policy, &self.watches) {
+            (Policy::ListedKeys, _) => self.node.slot_history.was_owned_since(slot, 0),
+            (_, Some(watches)) => watches.contains_slot(slot),
+            _ => true,
+        };
+        if !is_covered {
             return None;
         }
         let is_extended =
@@ -231,6 +240,13 @@ impl SessionState {
             Some(Policy::MultiSlotPipelines) => self.forwarding.is_pipeline_forwarded,
             _ => false,
         }
+    }
+
+    /// Whether a WATCH for `slot` is acknowledged although it has left, because its MOVED would
+    /// separate the transaction from an earlier WATCH.
+    pub(super) fn extends_moved_watch(&self, slot: Slot) -> bool {
+        !self.node.slots.is_served(slot)
+            && self.find_slot_policy(slot) == Some(Policy::WatchedSlots)
     }
 
     /// The slot of the open transaction, if a tunnel can carry it.
@@ -389,7 +405,8 @@ impl SessionState {
         let (topology, own_id) = (self.node.controller.get_topology(), self.node.ownership.node_id);
         // All commands for one slot must take one tunnel, even if the slot moves meanwhile.
         let mut owners = HashMap::default();
-        let policy = self.find_policy();
+        // `Transactions` has just been `Temporary` for this slot.
+        let policy = self.find_policy().filter(|&policy| policy != Policy::Transactions);
         let (mut requests, mut has_new_script) = (Vec::<(NodeId, _, _, _)>::new(), false);
         for (spec, slot, length) in iter_requests(input).take(MAX_COMMAND_COUNT) {
             // A subscriber must be able to read what the publisher wrote before publishing.
@@ -405,8 +422,7 @@ impl SessionState {
             match *owners.entry(slot).or_insert_with(find_owner) {
                 Some(owner)
                     if self.is_forwardable(spec)
-                        && (policy != Some(Policy::ListedKeys)
-                            || Policy::ListedKeys.covers_command(spec))
+                        && policy.is_none_or(|policy| policy.covers_command(spec))
                         && (is_data_command
                             || requests.iter().all(|request| request.0 == owner))
                         && !is_late_publish

@@ -138,9 +138,10 @@ impl SessionState {
         }
     }
 
-    /// node-redis does not reload its map after CLUSTERDOWN, and would stay in a partitioned zone.
+    /// After CLUSTERDOWN, these do not ask another node for the map, and would stay in a partitioned zone.
     fn make_quorum_error(&self, slot: Slot) -> CommandError {
-        let needs_redirect = self.client.details.lock().get_library() == "node-redis";
+        let needs_redirect =
+            matches!(self.client.details.lock().get_library(), "node-redis" | "redis-py");
         let redirect = needs_redirect.then(|| find_fallback_redirect(self.node, slot)).flatten();
         redirect.unwrap_or(CommandError::ClusterDown { slot })
     }

@@ -26,7 +26,7 @@ impl SessionState {
     #[inline]
     pub(super) fn may_reroute(&self, command: &OwnedCommand) -> bool {
         let Some(scope @ SlotScope::One(slot)) = self.operation_scope else { return false };
-        self.watches.is_none()
+        (self.watches.is_none() || self.transaction.is_none())
             && !self.refusals.contains(scope)
             && !self.forwarding.is_retry_pending(slot)
             && command.get_size_bytes() <= MAX_INLINE_COST

@@ -43,7 +43,7 @@ impl Slots {
         has_overdue_removal
     }
 
-    /// Call under the slot's lock, once it is not served.
+    /// Call under the slot's lock, while it is not served.
     pub(super) fn finish_removal(&self, slot: Slot) {
         let mut removals = self.pending_removals.lock();
         removals.remove(&slot);

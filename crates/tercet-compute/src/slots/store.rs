@@ -71,6 +71,7 @@ impl SlotStore for Slots {
             let (slot, mut state) = (log.slot(), self.lock_for_change(log.slot()).await);
             let Some(owned) = state.owned.as_mut() else { return log.abandon() };
             self.finish_table_update(slot, &mut owned.table);
+            self.finish_removal(slot);
             self.subscriptions.set_served_epoch(slot, log.epoch());
             self.get_cell(slot).is_served.store(true, Relaxed);
         })

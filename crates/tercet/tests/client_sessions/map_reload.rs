@@ -199,3 +199,25 @@ fn unnamed_client_is_not_sent_to_a_replica_endpoint_in_a_short_loop() {
         assert_eq!(reply, redirect);
     }
 }
+
+#[test]
+fn replacement_of_the_only_compute_node_redirects_no_read() {
+    let mut cluster = crate::support::start_single_node();
+    let old_node = cluster.find_owner("a");
+    cluster.run_command(&["freeze-moves"]);
+    let new_node = cluster.add_node(tercet_testkit::Role::Compute, "b");
+    let address = &cluster.node(new_node).address;
+    wait_until("the new node serves clients", DEFAULT_TIMEOUT, || {
+        tercet_testkit::Connection::open(address)
+            .and_then(|mut connection| connection.try_call(["PING"]))
+            .is_ok()
+    });
+    let mut client = Client::connect(address).set_library("ioredis", "6.2.0");
+    let mut observer = Client::connect(address);
+    observer.call("HELLO 3");
+    observer.assert_replies("CLIENT MAINT_NOTIFICATIONS ON", "+OK");
+    cluster.kill(old_node);
+    observer.assert_received(">['SMIGRATED'...");
+    let reply = client.call("GET a");
+    assert!(reply.as_error().is_none_or(|error| !error.ends_with(address)), "{reply:?}");
+}

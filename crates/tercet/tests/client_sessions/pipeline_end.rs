@@ -505,3 +505,14 @@ fn blocked_node_redis_client_keeps_its_map_in_a_drain_if_it_may_send_asking() {
         client.assert_received(&format!("{expected} | {expected}"));
     }
 }
+
+/// redis-rb 4 sends no library name, and repeats a whole pipeline on MOVED.
+#[test]
+fn pipeline_of_an_unnamed_client_is_executed_or_redirected_as_a_whole() {
+    let cluster = Cluster::start();
+    let mut client = Client::connect_to_owner(&cluster, "a");
+    start_script_until_handoff(&cluster, &mut client, "INCR a\nSCRIPT");
+    drain_owner(&cluster, "a");
+    client.assert_received("1");
+    expect_known_failure(client.receive().as_error().map_or(Ok(()), |error| Err(error.into())));
+}

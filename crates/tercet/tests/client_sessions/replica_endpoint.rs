@@ -64,3 +64,16 @@ fn replica_port_beyond_loopback_needs_credentials() {
         "{log}"
     );
 }
+
+#[test]
+fn each_subscription_is_reported_on_one_port() {
+    const QUERIES: &str = "PUBSUB NUMSUB c\nPUBSUB CHANNELS\nPUBSUB NUMPAT";
+    let cluster = Cluster::start();
+    let [mut subscriber, mut primary] = [(); 2].map(|()| Client::connect_to_owner(&cluster, "a"));
+    let [mut pattern_subscriber, mut replica] =
+        [(); 2].map(|()| Client::connect(find_replica_address(&cluster, "a")));
+    subscriber.call("SUBSCRIBE c");
+    pattern_subscriber.call("PSUBSCRIBE c*");
+    primary.assert_replies(QUERIES, "['c', 1] | ['c'] | 0");
+    replica.assert_replies(QUERIES, "['c', 0] | [] | 1");
+}

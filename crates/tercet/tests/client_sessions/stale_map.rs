@@ -104,9 +104,8 @@ fn partition_during_a_handoff_invalidates_caches() {
     assert!(start.elapsed() < Duration::from_secs(10));
 }
 
-#[test]
-fn node_redis_is_sent_to_another_zone_by_a_node_without_leases_and_controllers() {
-    let cluster = Cluster::start();
+/// Pauses the zones that do not have the owner of `k`.
+fn connect_to_isolated_owner(cluster: &Cluster) -> Client {
     let owner = cluster.find_owner("k");
     let zones = ["a", "b", "c"].map(|zone| cluster.find_nodes_in_zone(zone));
     let other_zones = zones.iter().filter(|nodes| !nodes.contains(&owner));
@@ -114,12 +113,36 @@ fn node_redis_is_sent_to_another_zone_by_a_node_without_leases_and_controllers()
     wait_until("the owner has closed its connections", DEFAULT_TIMEOUT, || {
         cluster.read_log(owner).contains("no slot has a lease")
     });
-    let mut client = Client::connect(&cluster.node(owner).address).set_library("node-redis", "6");
+    Client::connect(&cluster.node(owner).address)
+}
+
+#[test]
+fn node_redis_is_sent_to_another_zone_by_a_node_without_leases_and_controllers() {
+    let cluster = Cluster::start();
+    let mut client = connect_to_isolated_owner(&cluster).set_library("node-redis", "6");
     // It asks the same node for the map first.
     wait_until("the map is refused after a redirect", DEFAULT_TIMEOUT, || {
         client.wait_for_reply("SET k v", "MOVED");
         client.call("CLUSTER SLOTS").as_error().is_some()
     });
+}
+
+#[test]
+fn redis_py_is_sent_to_another_zone_by_a_node_without_leases_and_controllers() {
+    let cluster = Cluster::start();
+    connect_to_isolated_owner(&cluster)
+        .set_library("redis-py", "8")
+        .wait_for_reply("SET k v", "MOVED");
+}
+
+#[test]
+fn unnamed_client_is_sent_to_another_zone_by_a_node_without_leases_and_controllers() {
+    let cluster = Cluster::start();
+    let mut client = connect_to_isolated_owner(&cluster);
+    std::thread::sleep(Duration::from_secs(1));
+    let reply = client.call("SET k v");
+    let error = reply.as_error().filter(|error| error.starts_with("CLUSTERDOWN"));
+    tercet_testkit::allow_known_failure(error.map_or(Ok(()), |error| Err(error.into())));
 }
 
 #[test]

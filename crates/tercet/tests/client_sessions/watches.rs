@@ -56,3 +56,32 @@ fn watched_transaction_gets_null_instead_of_a_retryable_error() {
     late.assert_replies("MULTI\nSET k 1\nSET k 2\nEXEC", "+OK | +QUEUED | +QUEUED | null");
     late.assert_replies("WATCH k", "-MOVED...");
 }
+
+/// After a MOVED, ioredis and GLIDE send the transaction to the new owner, without its WATCH.
+#[test]
+fn nothing_between_watch_and_exec_is_redirected() {
+    let cluster = Cluster::start();
+    let mut client = Client::connect_to_owner(&cluster, "k");
+    client.assert_replies("WATCH k", "+OK");
+    drain_owner(&cluster, "k");
+    cluster.connect().call_until_success(["SET", "k", "new"]);
+    client.assert_replies("GET k\nWATCH {k}other\nGET {k}other", "'new' | +OK | null");
+    client.assert_replies("MULTI\nSET k 1\nEXEC", "+OK | +QUEUED | null");
+    client.assert_replies("WATCH k\nGET k", "-MOVED... | -MOVED...");
+}
+
+#[test]
+fn transaction_fails_if_its_client_has_reloaded_the_map_since_watch() {
+    let cluster = Cluster::start();
+    let connect = || Client::connect_to_owner(&cluster, "k").set_library("ioredis", "6.2.0");
+    let mut old_connection = connect();
+    old_connection.assert_replies("WATCH k", "+OK");
+    drain_owner(&cluster, "k");
+    cluster.connect().call_until_success(["SET", "k", "new"]);
+    let mut new_connection = connect();
+    new_connection.assert_replies("MULTI\nSET k 1\nEXEC", "+OK | +QUEUED");
+    tercet_testkit::expect_known_failure(match new_connection.receive().as_array() {
+        Some(_) => Err("EXEC overwrote a watched key that had changed".into()),
+        None => Ok(()),
+    });
+}
