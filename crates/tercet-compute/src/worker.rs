@@ -35,6 +35,10 @@ struct BufferPool {
     size_bytes: usize,
 }
 
+/// For each of the `script_permits` of all event loops. A script's stacks take four memory mappings,
+/// of which a process may have 65,530 by default.
+const MAX_STARTED_SCRIPTS: usize = 2048;
+
 /// What a script needs in order to run.
 pub(crate) struct ScriptRunner {
     pub interpreter: Interpreter,
@@ -49,6 +53,8 @@ pub(crate) struct Worker {
     /// A suspended script keeps its interpreter and stack, so a thread may need several.
     #[expect(clippy::vec_box, reason = "each script moves its runner several times")]
     pub idle_interpreters: RefCell<Vec<Box<ScriptRunner>>>,
+    /// Bound the started scripts without and with a locked slot. The former can wait for the latter.
+    pub script_permits: [Semaphore; 2],
     /// Held by the one suspended script that continues. Alternating between many after every time
     /// slice would evict their heaps from the cache.
     pub script_turn: tokio::sync::Mutex<()>,
@@ -74,6 +80,8 @@ impl Worker {
             node,
             statistics: &node.statistics.threads[thread_index],
             idle_interpreters: RefCell::default(),
+            script_permits: [(); 2]
+                .map(|()| Semaphore::new(MAX_STARTED_SCRIPTS.div_ceil(node.config.thread_count()))),
             script_turn: Default::default(),
             compilation_turn: Default::default(),
             prefetcher: RefCell::default(),

@@ -25,7 +25,7 @@ pub const PATCHES: &[(&str, &str, &str)] = &[
     ("lstrlib.c", "static const char *match (MatchState *ms, const char *s, const char *p) {\n  init:",
         "static const char *match_nested (MatchState *ms, const char *s, const char *p);
          static const char *match (MatchState *ms, const char *s, const char *p) {
-           if (++ms->depth > 1000) luaL_error(ms->L, \"pattern too complex\");
+           if (++ms->depth > 1000) lua_abortscript(ms->L, \"pattern too complex\");
            s = match_nested(ms, s, p);
            ms->depth--;
            return s;
@@ -106,6 +106,7 @@ pub const PATCHES: &[(&str, &str, &str)] = &[
            luaD_checkstack(L, LUA_MINSTACK);
            L->ci->top = L->top + LUA_MINSTACK;
          }
+         void lua_abortscript (lua_State *L, const char *message) { tercet_hooks(L)->abort_script(L, message); }
          void lua_pollinterrupt (lua_State *L, size_t size) { tercet_charge(L, size); tercet_poll(L); }
          void lua_yieldtohost (lua_State *L, size_t size) { tercet_charge(L, size); tercet_yield(L); }
          $0"),

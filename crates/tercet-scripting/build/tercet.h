@@ -14,6 +14,7 @@ typedef struct TercetHooks {
   unsigned char is_collector_changed;
   int (*should_abort)(struct lua_State *L);
   void (*reserve_stack)(struct lua_State *L);
+  void (*abort_script)(struct lua_State *L, const char *message);
   void (*throw_error)(void);
   void (*catch_error)(void (*body)(struct lua_State *, void *), struct lua_State *L, void *data);
 } TercetHooks;
@@ -49,6 +50,7 @@ typedef struct TercetHooks {
 
 void lua_pollinterrupt(struct lua_State *L, size_t size);
 void lua_yieldtohost(struct lua_State *L, size_t size);
+void lua_abortscript(struct lua_State *L, const char *message);
 void lua_setreadonly(struct lua_State *L, int index, int is_read_only);
 
 /* The following functions yield after each chunk of a long string. */

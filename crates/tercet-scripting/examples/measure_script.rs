@@ -39,7 +39,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (cache, libraries, mut buffer) = Default::default();
     let reply = &mut ReplyWriter::new(&mut buffer, Protocol::Resp2);
     let mut interpreter = Interpreter::new(DEFAULT_MEMORY_LIMIT_BYTES);
-    interpreter.execute_script_command(&cache, &[b"SCRIPT", b"LOAD", source.as_bytes()], reply);
+    interpreter
+        .execute_script_command(&cache, &[b"SCRIPT", b"LOAD", source.as_bytes()], reply)
+        .unwrap();
     let Some((Value::Bulk(digest), _)) = Value::parse(reply.buffer)? else {
         return Err(String::from_utf8_lossy(reply.buffer).into());
     };

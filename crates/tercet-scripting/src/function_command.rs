@@ -87,12 +87,11 @@ impl Libraries {
             return Ok(Some(Self::default().add_libraries(&sources, false)?.unwrap_or_default()));
         }
         // Unlike LOAD, RESTORE does not quote the name of an existing library.
-        self.add_libraries(&sources, may_replace).map_err(|ScriptError(message)| {
-            ScriptError(if message.ends_with("' already exists") {
-                message.replace('\'', "")
-            } else {
-                message
-            })
+        self.add_libraries(&sources, may_replace).map_err(|error| match error {
+            ScriptError::Coded(message) if message.ends_with("' already exists") => {
+                ScriptError::Coded(message.replace('\'', ""))
+            }
+            error => error,
         })
     }
 
@@ -118,7 +117,9 @@ impl Libraries {
             }
         }
         let pattern = pattern.as_deref().unwrap_or(b"*");
-        check_glob(pattern).map_err(|error| ScriptError(error.to_string()))?;
+        check_glob(pattern).map_err(|error| {
+            ScriptError::Limit(error.to_string().trim_start_matches("ERR ").to_owned())
+        })?;
         let libraries: Vec<_> = self
             .iter()
             .filter(|library| matches_glob(pattern, library.name.to_ascii_lowercase().as_bytes()))

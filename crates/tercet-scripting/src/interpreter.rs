@@ -180,7 +180,7 @@ impl Interpreter {
     }
 
     /// Runs `script` and writes its result or its error. Writes nothing if the host aborts it,
-    /// or if a memory limit does, which gives the inner error. The caller must then undo its writes.
+    /// or if a limit does, which gives the inner error. The caller must then undo its writes.
     /// The caller provides a stack of [`REQUIRED_STACK_BYTES`].
     pub fn run(
         &mut self,
@@ -203,7 +203,7 @@ impl Interpreter {
             host.offload_step(&mut || *self = Self::new(self.memory_limit_bytes));
         }
         if let Some(message) = limit_error {
-            return Ok(Err(ScriptError::new(message)));
+            return Ok(Err(ScriptError::Limit(message)));
         }
         if let Err(message) = result? {
             reply.write_error(format!("ERR {message}"));
@@ -211,23 +211,19 @@ impl Interpreter {
         Ok(Ok(()))
     }
 
-    /// Executes SCRIPT LOAD, EXISTS or FLUSH, whose arity is valid, and writes its reply or error.
+    /// Executes SCRIPT LOAD, EXISTS or FLUSH, whose arity is valid, and writes its reply.
     pub fn execute_script_command(
         &mut self,
         cache: &ScriptCache,
         arguments: &[&[u8]],
         reply: &mut ReplyWriter,
-    ) {
+    ) -> Result<(), ScriptError> {
         match (arguments[1].to_ascii_lowercase().as_slice(), &arguments[2..]) {
             (b"load", [source]) => {
                 let digest = compute_digest(source);
-                match self.find_script(digest, Some(source), cache) {
-                    Ok(_) => {
-                        cache.insert(digest, source, Retention::Loaded);
-                        reply.write_bulk(digest);
-                    }
-                    Err(error) => reply.write_error(error.0),
-                }
+                self.find_script(digest, Some(source), cache)?;
+                cache.insert(digest, source, Retention::Loaded);
+                reply.write_bulk(digest);
             }
             (b"exists", digests) => {
                 reply.write_array_header(digests.len());
@@ -243,6 +239,7 @@ impl Interpreter {
             (b"flush", _) => reply.write_error("ERR SCRIPT FLUSH only support SYNC|ASYNC option"),
             _ => CommandError::from_subcommand_syntax(arguments).write_to(reply),
         }
+        Ok(())
     }
 
     /// The size of the Lua heap, garbage included.
@@ -402,7 +399,7 @@ fn parse_key_count(invocation: Invocation, arguments: &[&[u8]]) -> Result<usize,
 }
 
 fn create_missing_script_error() -> ScriptError {
-    ScriptError(MISSING_SCRIPT_MESSAGE.to_owned())
+    ScriptError::Coded(MISSING_SCRIPT_MESSAGE.to_owned())
 }
 
 /// Whether `options` are valid for SCRIPT FLUSH or FUNCTION FLUSH.

@@ -32,14 +32,29 @@ pub const REQUIRED_STACK_BYTES: usize = 4 << 20;
 /// The default limit on an interpreter's heap, and on each reply or string that a script encodes.
 pub const DEFAULT_MEMORY_LIMIT_BYTES: usize = 256 << 20;
 
-/// An error reply. The message starts with its code, such as `ERR` or `NOSCRIPT`.
+/// An error reply.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct ScriptError(pub String);
+pub enum ScriptError {
+    /// The message starts with its code, such as `ERR` or `NOSCRIPT`.
+    #[error("{0}")]
+    Coded(String),
+    /// A limit that Redis does not have, and that therefore undoes the enclosing transaction.
+    #[error("ERR {0}")]
+    Limit(String),
+}
 
 impl ScriptError {
     /// Returns an error with the code `ERR`.
     pub(crate) fn new(message: impl std::fmt::Display) -> Self {
-        Self(format!("ERR {message}"))
+        Self::Coded(format!("ERR {message}"))
+    }
+}
+
+impl From<ScriptError> for tercet_commands::CommandError {
+    fn from(error: ScriptError) -> Self {
+        match error {
+            ScriptError::Coded(message) => Self::Coded(message.into()),
+            ScriptError::Limit(message) => Self::Internal(message.into()),
+        }
     }
 }

@@ -79,10 +79,13 @@ pub(crate) fn load_library(
             format!("Error registering functions: {}", String::from_utf8_lossy(&message))
         }
         Ok(Err(message)) => format!("Error compiling function: {message}"),
-        Err(Abort) => format!(
-            "Error registering functions: ERR {}",
-            state.take_limit_error().as_deref().unwrap_or("FUNCTION LOAD timeout")
-        ),
+        Err(Abort) => {
+            let describe = |reason: &str| format!("Error registering functions: ERR {reason}");
+            match state.take_limit_error() {
+                Some(reason) => return Err(ScriptError::Limit(describe(&reason))),
+                None => describe("FUNCTION LOAD timeout"),
+            }
+        }
     };
     Err(ScriptError::new(message))
 }

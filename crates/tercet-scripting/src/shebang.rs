@@ -44,7 +44,7 @@ fn check_source_length(source: &[u8]) -> Result<(), ScriptError> {
     const MAX_SOURCE_BYTES: usize = 4 << 20;
     match source.len() {
         0..=MAX_SOURCE_BYTES => Ok(()),
-        length => Err(ScriptError::new(format!(
+        length => Err(ScriptError::Limit(format!(
             "Script of {length} bytes exceeds the limit of {MAX_SOURCE_BYTES} bytes"
         ))),
     }

@@ -25,7 +25,8 @@ fn parse_printable(value: &[u8], description: &str) -> CommandResult<String> {
         return Err(format!("{description} {message}").into());
     }
     if value.len() > MAX_NAME_BYTES {
-        return Err(format!("{description} cannot be longer than {MAX_NAME_BYTES} bytes.").into());
+        let message = format!("{description} cannot be longer than {MAX_NAME_BYTES} bytes.");
+        return Err(CommandError::Internal(message.into()));
     }
     Ok(String::from_utf8_lossy(value).into_owned())
 }

@@ -40,7 +40,11 @@ impl ServerContext<'_> {
         let duration = (quote_argument(seconds).parse().ok())
             .and_then(|seconds| Duration::try_from_secs_f64(seconds).ok())
             .filter(|duration| *duration <= MAX_SLEEP_DURATION)
-            .ok_or_else(|| format!("the duration must be from 0 to {MAX_SLEEP_DURATION:?}"))?;
+            .ok_or_else(|| {
+                CommandError::Internal(
+                    format!("the duration must be from 0 to {MAX_SLEEP_DURATION:?}").into(),
+                )
+            })?;
         tokio::time::sleep(duration).await;
         self.reply.write_ok();
         Ok(())

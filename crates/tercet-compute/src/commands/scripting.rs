@@ -18,6 +18,7 @@ use tercet_scripting::{
     MISSING_SCRIPT_MESSAGE, PreparedScript, REQUIRED_STACK_BYTES, ScriptError, ScriptFlags,
     compute_digest, is_flush_mode, parse_digest,
 };
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::script_host::Host;
 use super::script_stack::{run_on_stack, run_on_thread};
@@ -83,6 +84,12 @@ impl ServerContext<'_> {
         spec: &CommandSpec,
         arguments: &[&[u8]],
     ) -> CommandResult {
+        let permits =
+            &self.session.worker.script_permits[usize::from(self.execution.get_slot().is_some())];
+        let _permit = match permits.try_acquire() {
+            Ok(permit) => permit,
+            Err(_) => Box::pin(self.wait_for_script_permit(permits)).await?,
+        };
         let (mut runner, script) = self.prepare_script(invocation, spec, arguments).await?;
         let ScriptRunner { interpreter, stack, charge } = runner.get_runner();
         // An earlier script of the transaction may have left the overcommit permit.
@@ -97,7 +104,7 @@ impl ServerContext<'_> {
             let result = interpreter.run(script, arguments, &mut host, &mut self.reply);
             host.count_last_error(&self.reply.buffer[offset..]);
             match result {
-                Ok(result) => result.map_err(make_coded_error),
+                Ok(result) => Ok(result?),
                 Err(_) => Err(host.abort_error.take().expect("only the host aborts a script")),
             }
         };
@@ -109,6 +116,18 @@ impl ServerContext<'_> {
             *charge = self.execution.script_charge.take();
         }
         result.inspect_err(|_| self.execution.roll_back())
+    }
+
+    async fn wait_for_script_permit(
+        &mut self,
+        permits: &'static Semaphore,
+    ) -> CommandResult<SemaphorePermit<'static>> {
+        self.execution.prepare_suspension();
+        let permit = permits.acquire().await.expect("the semaphore is never closed");
+        self.session
+            .check_connected_after_delay()
+            .inspect_err(|_| self.abort_enclosing_execution())?;
+        Ok(permit)
     }
 
     /// Returns a runner that has compiled the script, or the reason why it cannot.
@@ -181,7 +200,7 @@ impl ServerContext<'_> {
             (runner, result) = Box::pin(self.compile_script(invocation, spec, arguments)).await?;
         }
         self.node.scripts.queue_script_changes();
-        let script = result.map_err(make_coded_error)?;
+        let script = result?;
         let exempt_flags =
             ScriptFlags::NO_SHEBANG | ScriptFlags::NO_WRITES | ScriptFlags::ALLOW_OOM;
         // A transaction that has written is never stopped halfway for lack of memory.
@@ -259,11 +278,10 @@ impl ServerContext<'_> {
         let execute = |interpreter: &mut Interpreter| {
             let mut reply = Vec::new();
             let writer = &mut ReplyWriter::new(&mut reply, protocol);
-            interpreter.execute_script_command(cache, arguments, writer);
-            reply
+            interpreter.execute_script_command(cache, arguments, writer).map(|()| reply)
         };
         let (_, reply) = self.use_interpreter(|_| is_long, execute).await?;
-        self.reply.write_raw(&reply);
+        self.reply.write_raw(&reply?);
         self.node.scripts.queue_script_changes();
         // A transaction would hold its slot's lock while it waits.
         if self.origin == Origin::Client {
@@ -319,7 +337,7 @@ impl ServerContext<'_> {
 
     pub(super) fn execute_function_query(&mut self, arguments: &[&[u8]]) -> CommandResult {
         let libraries = &self.session.metadata.libraries;
-        libraries.execute_function_command(arguments, &mut self.reply).map_err(make_coded_error)?;
+        libraries.execute_function_command(arguments, &mut self.reply)?;
         Ok(())
     }
 
@@ -333,7 +351,7 @@ impl ServerContext<'_> {
                 let writer = &mut ReplyWriter::new(&mut reply, protocol);
                 let result =
                     metadata.libraries.execute_function_command(&command.get_arguments(), writer);
-                Ok((result.map_err(make_coded_error)?.map(|libraries| libraries.encode()), reply))
+                Ok((result?.map(|libraries| libraries.encode()), reply))
             });
             task.await.expect("a panic ends the process")
         };

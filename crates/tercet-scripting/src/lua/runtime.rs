@@ -2,7 +2,7 @@
 
 use std::alloc::{self, Layout};
 use std::cell::Cell;
-use std::ffi::{c_int, c_uint, c_void};
+use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::mem::MaybeUninit;
 use std::panic::{self, AssertUnwindSafe};
 use std::ptr::{self, NonNull};
@@ -49,6 +49,7 @@ struct Hooks {
     is_collector_changed: Cell<bool>,
     should_abort: extern "C-unwind" fn(Lua) -> c_int,
     reserve_stack: extern "C-unwind" fn(Lua),
+    abort_script: unsafe extern "C-unwind" fn(Lua, *const c_char),
     throw_error: extern "C-unwind" fn(),
     catch_error: unsafe extern "C-unwind" fn(ProtectedBody, Lua, *mut c_void),
 }
@@ -70,7 +71,7 @@ struct Runtime {
     is_aborted: Cell<bool>,
     /// Lua does not restore a table whose resizing fails, so the state must then be replaced.
     has_failed_allocation: Cell<bool>,
-    /// The message of the memory limit that aborted the running script.
+    /// The message of the limit that aborted the running script.
     limit_error: Cell<Option<String>>,
     script_state: ScriptState,
 }
@@ -98,6 +99,7 @@ impl State {
                 is_collector_changed: Cell::new(false),
                 should_abort,
                 reserve_stack,
+                abort_script,
                 throw_error,
                 catch_error,
             },
@@ -129,7 +131,7 @@ impl State {
         self.runtime.has_failed_allocation.get()
     }
 
-    /// After an abort, returns its message if the cause was a memory limit and not the host.
+    /// After an abort, returns its message if the cause was a limit and not the host.
     pub(crate) fn take_limit_error(&self) -> Option<String> {
         self.runtime.limit_error.take()
     }
@@ -235,6 +237,12 @@ impl<'a> Lua<'a> {
         self.get_runtime().call_host(call).unwrap_or_else(|| self.raise("the script was aborted"))
     }
 
+    /// Raises an uncatchable error, for a limit that Redis does not have.
+    pub(crate) fn abort_at_limit(self, message: String) -> ! {
+        self.get_runtime().abort_at_limit(message);
+        self.raise("the script was aborted")
+    }
+
     /// Runs `step`, which works on `byte_count` bytes without the Lua state.
     pub(crate) fn run_step<T: Send>(self, byte_count: usize, step: impl FnOnce() -> T + Send) -> T {
         self.get_runtime().run_step(byte_count, step)
@@ -270,9 +278,9 @@ impl<'a> Lua<'a> {
         let runtime = self.get_runtime();
         runtime.buffer_bytes.set(length);
         if length > limit_bytes {
-            runtime.abort_at_limit(limit_bytes);
+            self.abort_at_limit(describe_memory_error(limit_bytes));
         }
-        if length > limit_bytes || !runtime.reserve_memory(runtime.used_bytes.get()) {
+        if !runtime.reserve_memory(runtime.used_bytes.get()) {
             self.raise("the script was aborted");
         }
     }
@@ -303,9 +311,9 @@ fn describe_memory_error(limit_bytes: usize) -> String {
 impl Runtime {
     /// Redis has no such limit, so no script expects to continue after it.
     #[cold]
-    fn abort_at_limit(&self, limit_bytes: usize) {
+    fn abort_at_limit(&self, message: String) {
         self.call_host(|_| {
-            self.limit_error.set(Some(describe_memory_error(limit_bytes)));
+            self.limit_error.set(Some(message));
             Err::<(), _>(Abort)
         });
     }
@@ -314,7 +322,7 @@ impl Runtime {
     #[cold]
     fn fail_allocation(&self) -> *mut u8 {
         self.has_failed_allocation.set(true);
-        self.abort_at_limit(self.limit_bytes);
+        self.abort_at_limit(describe_memory_error(self.limit_bytes));
         ptr::null_mut()
     }
 
@@ -390,6 +398,11 @@ extern "C-unwind" fn reserve_stack(lua: Lua) {
     let runtime = lua.get_runtime();
     runtime.stack_bytes.set(REQUIRED_STACK_BYTES);
     runtime.reserve_memory(runtime.used_bytes.get());
+}
+
+unsafe extern "C-unwind" fn abort_script(lua: Lua, message: *const c_char) {
+    // SAFETY: each caller passes a string literal.
+    lua.abort_at_limit(unsafe { CStr::from_ptr(message) }.to_string_lossy().into_owned())
 }
 
 extern "C-unwind" fn throw_error() {

@@ -3,7 +3,7 @@
 
 use std::ffi::c_int;
 
-use super::MAX_DEPTH;
+use super::check_depth;
 use super::json::Setting;
 use crate::lua::Lua;
 
@@ -92,12 +92,9 @@ impl Decoder<'_> {
             Token::Punctuation(b'{') => (b'}', "comma or object end"),
             _ => self.reject_token(token, "value"),
         };
-        if depth > Setting::DecodeMaxDepth.get_value(self.lua).min(MAX_DEPTH) {
-            self.lua.raise(format!(
-                "Found too many nested data structures ({depth}) at character {}",
-                self.offset
-            ));
-        }
+        check_depth(self.lua, depth, Setting::DecodeMaxDepth.get_value(self.lua), || {
+            format!("Found too many nested data structures ({depth}) at character {}", self.offset)
+        });
         self.lua.push_table(0);
         for index in 1.. {
             let token = self.read_token();

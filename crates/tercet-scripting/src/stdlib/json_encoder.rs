@@ -3,7 +3,7 @@
 use std::ffi::c_int;
 
 use super::json::Setting;
-use super::{MAX_DEPTH, measure_array};
+use super::{check_depth, measure_array};
 use crate::lua::{Lua, Type};
 
 pub(super) extern "C-unwind" fn encode_json(lua: Lua) -> c_int {
@@ -109,9 +109,9 @@ impl Encoder<'_> {
 
     fn write_table(&mut self, table: c_int, depth: usize) {
         let lua = self.lua;
-        if depth > Setting::EncodeMaxDepth.get_value(lua).min(MAX_DEPTH) {
-            lua.raise(format!("Cannot serialise, excessive nesting ({depth})"));
-        }
+        check_depth(lua, depth, Setting::EncodeMaxDepth.get_value(lua), || {
+            format!("Cannot serialise, excessive nesting ({depth})")
+        });
         if let Some(length) = self.get_array_length(table) {
             for index in 1..=length {
                 self.output.push(if index == 1 { b'[' } else { b',' });

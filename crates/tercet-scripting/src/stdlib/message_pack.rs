@@ -5,7 +5,7 @@ use std::ffi::c_int;
 use rmp::Marker;
 use rmp::encode::{self, ByteBuf};
 
-use super::{MAX_DEPTH, measure_array};
+use super::{MAX_DEPTH, check_depth, measure_array};
 use crate::conversion::truncate_number;
 use crate::lua::{Lua, NativeFunction, Type};
 
@@ -128,9 +128,9 @@ impl<'a> Decoder<'a> {
         use Marker::*;
         let lua = self.lua;
         lua.poll_interrupt(0);
-        if depth > MAX_DEPTH {
-            lua.raise(format!("Input exceeds the maximum nesting depth of {MAX_DEPTH}."));
-        }
+        check_depth(lua, depth, usize::MAX, || {
+            format!("Input exceeds the maximum nesting depth of {MAX_DEPTH}.")
+        });
         let marker = Marker::from_u8(self.read_bytes(1)[0]);
         let mut read_unsigned = |length| {
             self.read_bytes(length).iter().fold(0, |value, &byte| value << 8 | u64::from(byte))

@@ -15,6 +15,20 @@ use crate::lua::{GLOBALS, Lua, NativeFunction};
 /// The deepest nesting that an encoder or decoder accepts, which bounds its recursion.
 const MAX_DEPTH: usize = 1000;
 
+/// Only the error for `configured_depth`, which Redis has too, can be caught.
+fn check_depth(
+    lua: Lua,
+    depth: usize,
+    configured_depth: usize,
+    describe_error: impl Fn() -> String,
+) {
+    if depth > configured_depth {
+        lua.raise(describe_error());
+    } else if depth > MAX_DEPTH {
+        lua.abort_at_limit(describe_error());
+    }
+}
+
 pub(crate) fn open_libraries(lua: Lua) {
     let libraries: [(&str, &[(&str, NativeFunction)]); 4] = [
         ("bit", bit::FUNCTIONS),

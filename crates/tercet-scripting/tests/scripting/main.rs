@@ -76,11 +76,14 @@ impl Node {
         let reply = &mut ReplyWriter::new(&mut buffer, self.protocol);
         let name = str::from_utf8(arguments[0]).unwrap();
         match name.trim_end_matches("_RO") {
-            "SCRIPT" => self.interpreter.execute_script_command(&self.cache, arguments, reply),
+            "SCRIPT" => self
+                .interpreter
+                .execute_script_command(&self.cache, arguments, reply)
+                .unwrap_or_else(|error| reply.write_error(error.to_string())),
             "FUNCTION" => match self.libraries.execute_function_command(arguments, reply) {
                 Ok(Some(updated)) => self.libraries = Libraries::decode(&updated.encode()).unwrap(),
                 Ok(None) => {}
-                Err(error) => reply.write_error(error.0),
+                Err(error) => reply.write_error(error.to_string()),
             },
             base_name => {
                 let invocation = match base_name {
@@ -97,9 +100,9 @@ impl Node {
                 ) {
                     Ok(script) => {
                         (self.interpreter.run(script, arguments, &mut self.host, reply)?)
-                            .unwrap_or_else(|error| reply.write_error(error.0))
+                            .unwrap_or_else(|error| reply.write_error(error.to_string()))
                     }
-                    Err(error) => reply.write_error(error.0),
+                    Err(error) => reply.write_error(error.to_string()),
                 }
             }
         }

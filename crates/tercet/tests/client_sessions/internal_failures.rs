@@ -37,6 +37,55 @@ fn heap_limit_undoes_the_script_even_in_pcall() {
 }
 
 #[test]
+fn limits_on_size_and_nesting_undo_the_transaction() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    let long_source = "-".repeat(5 << 20);
+    let requests: [&[&str]; 8] = [
+        &["EVAL", &long_source, "0"],
+        &["SCRIPT", "LOAD", &long_source],
+        &["FUNCTION", "LOAD", &format!("#!lua name=shop\n{long_source}")],
+        &["CLIENT", "SETNAME", &long_source],
+        &["EVAL", "pcall(cmsgpack.unpack, ('\\145'):rep(1100) .. '\\1')", "0"],
+        &["EVAL", "pcall(string.find, ('a'):rep(1100), ('a?'):rep(1100))", "0"],
+        &["EVAL", "cjson.decode_max_depth(3000) cjson.decode(('['):rep(1100))", "0"],
+        &["EVAL", "cjson.encode_max_depth(3000) local t = {} t.t = t cjson.encode(t)", "0"],
+    ];
+    for (index, request) in requests.into_iter().enumerate() {
+        client.assert_replies("MULTI\nINCR a", "+OK | +QUEUED");
+        client.0.call(request);
+        assert!(client.call("EXEC").as_error().is_some(), "request {index}");
+        client.assert_replies("GET a", "null");
+    }
+    // Redis has the default limit too.
+    client.assert_replies("EVAL 'return not pcall(cjson.decode, (\"[\"):rep(1100))' 0", "1");
+}
+
+#[test]
+fn scripts_that_wait_for_a_slot_use_a_bounded_number_of_stacks() {
+    const CLIENT_COUNT: usize = 4000;
+    tercet_bench::resources::raise_file_limit().unwrap();
+    let cluster = configure_single_node().threads(1).start();
+    let [mut holder, mut observer] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    holder.assert_replies("CONFIG SET busy-reply-threshold 60000", "+OK");
+    let mut clients = Vec::from_iter((0..CLIENT_COUNT).map(|_| Client::connect_to_first(&cluster)));
+    holder.send("EVAL 'redis.call(\"TIME\") while true do end' 1 a");
+    observer.wait_for_reply("INFO commandstats", "cmdstat_time");
+    clients
+        .iter_mut()
+        .for_each(|client| client.send("PING\nEVAL 'return redis.call(\"EXISTS\", \"a\")' 0"));
+    clients.iter_mut().for_each(|client| client.assert_received("+PONG"));
+    // The waiting scripts start no later than this one.
+    observer.assert_replies("EVAL 'return 1' 1 b\nPING", "1 | +PONG");
+    let pid = cluster.node(cluster.find_nodes(Role::Compute)[0]).pid;
+    let mapping_count =
+        std::fs::read_to_string(format!("/proc/{pid}/maps")).unwrap().lines().count();
+    assert!(mapping_count < 3 * CLIENT_COUNT, "{mapping_count} mappings");
+    observer.assert_replies("SCRIPT KILL", "+OK");
+    clients.iter_mut().for_each(|client| client.assert_received("0"));
+}
+
+#[test]
 fn transaction_waits_for_the_memory_of_its_reply() {
     const VALUE_BYTES: usize = 12 << 20;
     let cluster = configure_single_node().env("TERCET_MAX_CLIENT_MEMORY", 8 << 20).start();
