@@ -1,12 +1,13 @@
 //! SORT and SORT_RO, with the restrictions of a Redis 7.4 cluster.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use tercet_data::{End, ValueView};
 use tercet_resp::hash_slot;
 
 use super::pop::apply_limit;
-use super::sort_pattern::{Pattern, copy_values};
+use super::sort_pattern::{PackedValues, Pattern, copy_values};
 use super::store_collection;
 use crate::arguments::{Options, parse_double};
 use crate::{CommandError, CommandResult, Context, EventClasses};
@@ -58,6 +59,10 @@ impl<'a> SortOptions<'a> {
         Ok(parsed)
     }
 
+    fn apply_direction(&self, order: Ordering) -> Ordering {
+        if self.is_descending { order.reverse() } else { order }
+    }
+
     /// Returns the indexes to read. If nothing is sorted, this applies and clears the offset.
     fn take_input_range(&mut self, length: usize) -> Range<usize> {
         if !self.keeps_order {
@@ -83,79 +88,109 @@ fn parse_score(element: &[u8]) -> Option<f64> {
     parse_double(&text[start..]).ok().filter(|score| !score.is_subnormal())
 }
 
-/// Sorts by the scores of `weights`, which has one text for each element.
-fn sort_numerically<'a>(
-    elements: &mut Vec<&[u8]>,
-    weights: impl Iterator<Item = &'a [u8]>,
-) -> CommandResult {
-    let mut entries = Vec::with_capacity(elements.len());
-    for (element, weight) in elements.drain(..).zip(weights) {
-        let score =
-            parse_score(weight).ok_or("One or more scores can't be converted into double")?;
-        // Adding zero converts -0 to 0, which `total_cmp` would otherwise distinguish.
-        entries.push((score + 0.0, element));
-    }
-    entries.sort_unstable_by(|left, right| {
-        left.0.total_cmp(&right.0).then_with(|| left.1.cmp(right.1))
-    });
-    elements.extend(entries.into_iter().map(|(_, element)| element));
-    Ok(())
+/// Returns the bits of the score of `text`.
+fn parse_weight(text: Option<&[u8]>) -> CommandResult<u64> {
+    let score = parse_score(text.unwrap_or_default())
+        .ok_or("One or more scores can't be converted into double")?;
+    // Adding zero converts -0 to 0, which `total_cmp` would otherwise distinguish.
+    Ok((score + 0.0).to_bits())
 }
 
-fn sort_by_contents(elements: &mut Vec<&[u8]>, options: &SortOptions) -> CommandResult {
-    if options.is_alphabetic {
-        elements.sort_unstable();
-        return Ok(());
-    }
-    sort_numerically(elements, elements.clone().into_iter())
+struct Candidate {
+    /// The bits of a score, or the offset of an alphabetic weight.
+    weight: u64,
+    offset: usize,
 }
 
-/// Omits most of the elements that LIMIT excludes, unless the order depends on other keys. Sorting
-/// takes up to 40 times the memory of a packed element.
-fn collect_candidates<'a>(
-    elements: impl Iterator<Item = &'a [u8]>,
-    options: &SortOptions,
-) -> CommandResult<Vec<&'a [u8]>> {
-    let (Some(limit), None, false) = (options.limit, &options.weight_pattern, options.keeps_order)
-    else {
-        return Ok(elements.collect());
-    };
-    let (kept_count, mut candidates) = (options.offset.saturating_add(limit), Vec::new());
-    for element in elements {
-        candidates.push(element);
-        if candidates.len() >= kept_count.saturating_mul(2).max(MIN_CANDIDATE_COUNT) {
-            sort_by_contents(&mut candidates, options)?;
-            if options.is_descending {
-                candidates.reverse();
+/// The patterns read other keys, so the elements cannot stay borrowed from the table.
+#[derive(Default)]
+struct Candidates {
+    elements: PackedValues,
+    entries: Vec<Candidate>,
+}
+
+impl Candidates {
+    /// Omits most of the `elements` that LIMIT excludes, unless the order depends on other keys.
+    fn collect<'a>(
+        elements: impl Iterator<Item = &'a [u8]>,
+        element_count: usize,
+        options: &SortOptions,
+    ) -> CommandResult<Self> {
+        let kept_count = match (options.limit, &options.weight_pattern, options.keeps_order) {
+            (Some(limit), None, false) => options.offset.saturating_add(limit),
+            _ => usize::MAX,
+        };
+        let max_count = kept_count.saturating_mul(2).max(MIN_CANDIDATE_COUNT);
+        let mut candidates = Self::default();
+        candidates.entries.reserve_exact(element_count.min(max_count));
+        for element in elements {
+            if candidates.entries.len() == max_count {
+                candidates.sort_by_contents(options)?;
+                candidates.truncate(kept_count);
             }
-            candidates.truncate(kept_count);
+            let offset = candidates.elements.push(Some(element));
+            candidates.entries.push(Candidate { weight: 0, offset });
+        }
+        Ok(candidates)
+    }
+
+    fn truncate(&mut self, length: usize) {
+        let elements = std::mem::take(&mut self.elements);
+        self.entries.truncate(length);
+        for entry in &mut self.entries {
+            entry.offset = self.elements.push(elements.get(entry.offset));
         }
     }
-    Ok(candidates)
-}
 
-fn sort_elements(
-    context: &mut Context,
-    elements: &mut Vec<&[u8]>,
-    options: &SortOptions,
-) -> CommandResult {
-    let Some(pattern) = &options.weight_pattern else {
-        return sort_by_contents(elements, options);
-    };
-    let sources = elements.iter().map(|&element| (pattern, element));
-    let weights = copy_values(context, elements.len(), sources)?;
-    if !options.is_alphabetic {
-        let texts = weights.iter().map(|weight| weight.as_deref().unwrap_or_default());
-        return sort_numerically(elements, texts);
+    fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        self.entries.iter().map(|entry| self.elements.get(entry.offset).unwrap_or_default())
     }
-    // Equal weights keep the stored order, also after the reversal for DESC.
-    let mut entries: Vec<_> = weights.into_iter().zip(elements.drain(..)).collect();
-    if options.is_descending {
-        entries.reverse();
+
+    fn sort_by_contents(&mut self, options: &SortOptions) -> CommandResult {
+        if !options.is_alphabetic {
+            for entry in &mut self.entries {
+                entry.weight = parse_weight(self.elements.get(entry.offset))?;
+            }
+        }
+        self.sort_by_scores(options);
+        Ok(())
     }
-    entries.sort_by(|left, right| left.0.cmp(&right.0));
-    elements.extend(entries.into_iter().map(|(_, element)| element));
-    Ok(())
+
+    fn sort_by_scores(&mut self, options: &SortOptions) {
+        let Self { elements, entries } = self;
+        entries.sort_unstable_by(|left, right| {
+            let order = f64::from_bits(left.weight).total_cmp(&f64::from_bits(right.weight));
+            options.apply_direction(
+                order.then_with(|| elements.get(left.offset).cmp(&elements.get(right.offset))),
+            )
+        });
+    }
+
+    fn sort_by_pattern(
+        &mut self,
+        context: &mut Context,
+        pattern: &Pattern,
+        options: &SortOptions,
+    ) -> CommandResult {
+        let sources = self.iter().map(|element| (pattern, element));
+        let weights = copy_values(context, self.entries.len(), sources)?;
+        for (entry, (offset, weight)) in self.entries.iter_mut().zip(weights.iter()) {
+            entry.weight =
+                if options.is_alphabetic { offset as u64 } else { parse_weight(weight)? };
+        }
+        if options.is_alphabetic {
+            let get_weight = |entry: &Candidate| weights.get(entry.weight as usize);
+            // Equal weights keep the stored order, also with DESC.
+            self.entries.sort_unstable_by(|left, right| {
+                options
+                    .apply_direction(get_weight(left).cmp(&get_weight(right)))
+                    .then(left.offset.cmp(&right.offset))
+            });
+        } else {
+            self.sort_by_scores(options);
+        }
+        Ok(())
+    }
 }
 
 pub(crate) fn execute_sort(
@@ -165,53 +200,49 @@ pub(crate) fn execute_sort(
 ) -> CommandResult {
     let slot = hash_slot(arguments[1]);
     let mut options = SortOptions::parse(Options::new(&arguments[2..]), slot, allows_store)?;
-    let elements: Vec<_> = match context.transaction.get_value(arguments[1])? {
-        None => Vec::new(),
+    let mut candidates = match context.transaction.get_value(arguments[1])? {
+        None => Candidates::default(),
         Some(ValueView::List(list)) => {
-            collect_candidates(list.range(options.take_input_range(list.len())), &options)?
+            let range = options.take_input_range(list.len());
+            Candidates::collect(list.range(range.clone()), range.len(), &options)?
         }
         Some(ValueView::SortedSet(set)) => {
-            let entries = set.range(options.take_input_range(set.len()));
-            collect_candidates(entries.map(|(member, _)| member), &options)?
+            let range = options.take_input_range(set.len());
+            let members = set.range(range.clone()).map(|(member, _)| member);
+            Candidates::collect(members, range.len(), &options)?
         }
         Some(ValueView::Set(set)) => {
             // A set has no order to keep, so a defined order is used instead.
             if std::mem::take(&mut options.keeps_order) {
                 (options.is_alphabetic, options.weight_pattern) = (true, None);
             }
-            collect_candidates(set.iter(), &options)?
+            Candidates::collect(set.iter(), set.len(), &options)?
         }
         Some(_) => return Err(CommandError::WrongType),
     };
-    // The patterns read other keys, so the elements cannot stay borrowed from the table.
-    let (bytes, lengths) =
-        (elements.concat(), Vec::from_iter(elements.iter().map(|element| element.len())));
-    let mut remaining = &bytes[..];
-    let mut elements: Vec<_> =
-        lengths.into_iter().filter_map(|length| remaining.split_off(..length)).collect();
-    if !options.keeps_order {
-        sort_elements(context, &mut elements, &options)?;
-    }
-    if options.is_descending {
-        elements.reverse();
+    match &options.weight_pattern {
+        _ if options.keeps_order && options.is_descending => candidates.entries.reverse(),
+        _ if options.keeps_order => {}
+        Some(pattern) => candidates.sort_by_pattern(context, pattern, &options)?,
+        None => candidates.sort_by_contents(&options)?,
     }
     if options.output_patterns.is_empty() {
         options.output_patterns.push(Pattern::Element);
     }
-    let element_count = elements.len();
-    let elements = elements.iter().skip(options.offset).take(options.limit.unwrap_or(usize::MAX));
+    let elements = candidates.iter().skip(options.offset).take(options.limit.unwrap_or(usize::MAX));
     let patterns = &options.output_patterns;
     let sources =
-        elements.flat_map(|&element| patterns.iter().map(move |pattern| (pattern, element)));
-    let values = copy_values(context, element_count, sources)?;
+        elements.flat_map(|element| patterns.iter().map(move |pattern| (pattern, element)));
+    let values = copy_values(context, candidates.entries.len(), sources)?;
+    drop(candidates);
     let Some(destination) = options.destination else {
         context.reply.write_array_header(values.len());
-        values.into_iter().for_each(|value| context.reply.write_optional_bulk(value));
+        values.iter().for_each(|(_, value)| context.reply.write_optional_bulk(value));
         return Ok(());
     };
     store_collection(context, destination, (EventClasses::LIST, "sortstore"), |transaction| {
         let mut list = transaction.write_list(destination)?;
-        values.iter().for_each(|value| list.push(End::Back, value.as_deref().unwrap_or_default()));
+        values.iter().for_each(|(_, value)| list.push(End::Back, value.unwrap_or_default()));
         Ok(values.len())
     })
 }

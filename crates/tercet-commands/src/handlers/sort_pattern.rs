@@ -9,36 +9,85 @@ use crate::{CommandError, CommandResult, Context};
 /// [`MAX_COPY_RATIO`] times the slot's memory.
 const MAX_EXCESS_BYTES: usize = 128 << 20;
 const MAX_COPY_RATIO: usize = 8;
-/// The `Vec` of a copy, and the rounding of its allocation.
+/// Covers the header of a copy, and that in the reply or in the stored list and its record.
 const COPY_OVERHEAD_BYTES: usize = 32;
+
+/// Optional strings in one buffer, each after its length. An allocation for each would take many
+/// times the memory of a packed element.
+#[derive(Default)]
+pub(super) struct PackedValues {
+    bytes: Vec<u8>,
+    count: usize,
+}
+
+impl PackedValues {
+    const NULL_LENGTH: u32 = u32::MAX;
+
+    pub fn len(&self) -> usize {
+        self.count
+    }
+
+    /// Returns the offset of `value`.
+    pub fn push(&mut self, value: Option<&[u8]>) -> usize {
+        let offset = self.bytes.len();
+        self.bytes
+            .extend(value.map_or(Self::NULL_LENGTH, |value| value.len() as u32).to_ne_bytes());
+        self.bytes.extend_from_slice(value.unwrap_or_default());
+        self.count += 1;
+        offset
+    }
+
+    pub fn get(&self, offset: usize) -> Option<&[u8]> {
+        let (header, rest) =
+            self.bytes[offset..].split_first_chunk().expect("`push` wrote a length");
+        let length = u32::from_ne_bytes(*header);
+        (length != Self::NULL_LENGTH).then(|| &rest[..length as usize])
+    }
+
+    /// Returns each offset with its value.
+    pub fn iter(&self) -> impl Iterator<Item = (usize, Option<&[u8]>)> {
+        let mut next_offset = 0;
+        (0..self.count).map(move |_| {
+            let (offset, value) = (next_offset, self.get(next_offset));
+            next_offset += size_of::<u32>() + value.map_or(0, <[u8]>::len);
+            (offset, value)
+        })
+    }
+}
 
 /// Returns the value of each pattern for its element. The sorted key has `element_count`.
 pub(super) fn copy_values<'a>(
     context: &mut Context,
     element_count: usize,
-    sources: impl Iterator<Item = (&'a Pattern<'a>, &'a [u8])>,
-) -> CommandResult<Vec<Option<Vec<u8>>>> {
+    mut sources: impl Iterator<Item = (&'a Pattern<'a>, &'a [u8])>,
+) -> CommandResult<PackedValues> {
     // A packed element can take less memory than the overhead of its one copy.
     let max_bytes = MAX_EXCESS_BYTES
         + MAX_COPY_RATIO * context.transaction.table().memory_bytes()
         + element_count * COPY_OVERHEAD_BYTES;
-    let mut total_bytes = 0;
+    let (mut values, mut total_bytes) = (PackedValues::default(), 0);
     let copy_value = |(pattern, element): (&Pattern, _)| -> CommandResult<_> {
-        // Stopping at the first missing key would repeat the command for each one.
-        let value = pattern.read_value(context.transaction, element).or_else(|error| {
-            let key = context.transaction.take_missed_key().ok_or(error)?;
-            total_bytes += key.len();
-            context.missed_keys.push(key);
-            CommandResult::Ok(None)
-        })?;
-        total_bytes += value.as_ref().map_or(0, Vec::len) + COPY_OVERHEAD_BYTES;
+        let length = match pattern.read_value(context.transaction, element) {
+            Ok(value) => {
+                values.push(value);
+                value.map_or(0, <[u8]>::len)
+            }
+            // Stopping at the first missing key would repeat the command for each one.
+            Err(error) => {
+                let key = context.transaction.take_missed_key().ok_or(error)?;
+                let length = key.len();
+                context.missed_keys.push(key);
+                length
+            }
+        };
+        total_bytes += length + COPY_OVERHEAD_BYTES;
         if total_bytes > max_bytes {
             let message = format!("the values of the patterns exceed {max_bytes} bytes");
             return Err(CommandError::Internal(message.into()));
         }
-        Ok(value)
+        Ok(())
     };
-    let values = sources.map(copy_value).collect();
+    let values = sources.try_for_each(copy_value).map(|()| values);
     if context.missed_keys.is_empty() { values } else { Err(CommandError::NotResident) }
 }
 
@@ -71,15 +120,15 @@ impl<'a> Pattern<'a> {
     }
 
     /// Returns `None` if the key or the field is absent, or the key has another type.
-    fn read_value(
+    fn read_value<'v>(
         &self,
-        transaction: &mut Transaction,
-        element: &[u8],
-    ) -> CommandResult<Option<Vec<u8>>> {
-        let Self::Key { prefix, suffix, field } = *self else { return Ok(Some(element.to_vec())) };
+        transaction: &'v mut Transaction,
+        element: &'v [u8],
+    ) -> CommandResult<Option<&'v [u8]>> {
+        let Self::Key { prefix, suffix, field } = *self else { return Ok(Some(element)) };
         Ok(match (transaction.get_value(&[prefix, element, suffix].concat())?, field) {
-            (Some(ValueView::String(value)), None) => Some(value.to_vec()),
-            (Some(ValueView::Hash(hash)), Some(field)) => hash.get(field).map(<[u8]>::to_vec),
+            (Some(ValueView::String(value)), None) => Some(value),
+            (Some(ValueView::Hash(hash)), Some(field)) => hash.get(field),
             _ => None,
         })
     }

@@ -135,12 +135,13 @@ fn script_that_waits_for_a_fetch_is_not_busy() {
 }
 
 /// docs/limits.md gives the resident memory as 110% of `--max-memory`, plus 0.15 GB.
-fn check_sort_memory(command: &str) -> Result<(), String> {
+fn check_sort_memory(command: &str, element_count: usize) -> Result<(), String> {
     const LIMIT_BYTES: usize = 64 << 20;
     let cluster = configure_single_node().env("TERCET_MAX_MEMORY", LIMIT_BYTES).start();
     let mut client = Client::connect_to_first(&cluster);
     let request = Vec::from_iter(["RPUSH", "list"].into_iter().chain(["1"; 10_000]));
-    (0..600).for_each(|_| assert!(client.0.call(&request).as_integer().is_some()));
+    (0..element_count / 10_000)
+        .for_each(|_| assert!(client.0.call(&request).as_integer().is_some()));
     client.assert_replies(command, "['1']");
     let peak_bytes = read_peak_rss_bytes(&cluster);
     let is_bounded = peak_bytes <= LIMIT_BYTES * 11 / 10 + 150_000_000;
@@ -149,12 +150,17 @@ fn check_sort_memory(command: &str) -> Result<(), String> {
 
 #[test]
 fn sort_with_a_small_limit_stays_within_the_memory_limit() {
-    check_sort_memory("SORT_RO list LIMIT 0 1").unwrap();
+    check_sort_memory("SORT_RO list LIMIT 0 1", 6_000_000).unwrap();
+}
+
+#[test]
+fn sort_takes_little_memory_for_each_element() {
+    check_sort_memory("SORT_RO list LIMIT 1500000 1", 2_000_000).unwrap();
 }
 
 #[test]
 fn intermediate_results_stay_within_the_memory_limit() {
-    expect_known_failure(check_sort_memory("SORT_RO list LIMIT 5000000 1"));
+    expect_known_failure(check_sort_memory("SORT_RO list LIMIT 11000000 1", 12_000_000));
 }
 
 #[test]
