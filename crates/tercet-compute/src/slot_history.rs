@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tercet_cluster::{ClientCommand, StoredSlotHistory, Topology};
 use tercet_controller_client::ControllerClient;
 use tercet_log::{Incarnation, NodeId, SLOT_COUNT, Slot, SlotRange};
@@ -24,14 +25,19 @@ pub(crate) fn read_unix_minute() -> u32 {
     (read_unix_time().as_secs() / 60) as u32
 }
 
-/// By slot, the last Unix minute in which clients were directed to this node.
-pub(crate) struct SlotHistory(Box<[AtomicU32]>);
+pub(crate) struct SlotHistory {
+    /// By slot, the last Unix minute in which clients were directed to this node.
+    last_minutes: Box<[AtomicU32]>,
+    /// The slots that this process has got while another node was down, each with its Unix minute.
+    takeovers: Mutex<Vec<(SlotRange, u32)>>,
+}
 
 impl SlotHistory {
     /// Beside what an earlier process at this address has stored, it may have owned its preferred
     /// slots, and some that it had just taken over from other nodes.
     pub fn new(stored_value: Option<Bytes>, topology: &Topology, node_id: NodeId) -> Self {
-        let history = Self((0..SLOT_COUNT).map(|_| AtomicU32::new(NEVER_OWNED)).collect());
+        let last_minutes = (0..SLOT_COUNT).map(|_| AtomicU32::new(NEVER_OWNED)).collect();
+        let history = Self { last_minutes, takeovers: Mutex::default() };
         if let Some(value) = stored_value {
             let ranges = decode_value(&value).unwrap_or(vec![(SlotRange::ALL, STILL_OWNED)]);
             ranges.into_iter().for_each(|(range, minute)| history.set_range(range, minute));
@@ -49,7 +55,7 @@ impl SlotHistory {
     }
 
     fn set_range(&self, range: SlotRange, minute: u32) {
-        range.iter().for_each(|slot| self.0[usize::from(slot)].store(minute, Relaxed));
+        range.iter().for_each(|slot| self.last_minutes[usize::from(slot)].store(minute, Relaxed));
     }
 
     /// `None` while the node has owned only its preferred slots, which [`Self::new`] assumes anyway.
@@ -58,7 +64,8 @@ impl SlotHistory {
         let is_preferred = |slot| {
             topology.slots.get(slot).is_some_and(|placement| placement.preferred_node == node_id)
         };
-        let minutes = SlotRange::ALL.iter().zip(self.0.iter().map(|minute| minute.load(Relaxed)));
+        let minutes =
+            SlotRange::ALL.iter().zip(self.last_minutes.iter().map(|minute| minute.load(Relaxed)));
         let minutes = Vec::from_iter(minutes.filter(|&(_, minute)| minute > min_minute));
         (minutes.iter().any(|&(slot, _)| !is_preferred(slot)))
             .then(|| encode_value(&SlotRange::coalesce(minutes)).into())
@@ -97,7 +104,17 @@ impl SlotHistory {
         let minute = read_unix_minute();
         for (range, placement) in topology.slots.ranges() {
             let is_owned = placement.advertised_owner.is_some_and(|owner| owner.node == node_id);
-            for last_minute in &self.0[range.first.into()..=range.last.into()] {
+            let last_minutes = &self.last_minutes[range.first.into()..=range.last.into()];
+            if placement.assigned_owner.node == node_id
+                && last_minutes.iter().any(|minute| minute.load(Relaxed) != STILL_OWNED)
+                && topology.compute_nodes.values().any(|node| node.is_down)
+            {
+                let mut takeovers = self.takeovers.lock();
+                takeovers
+                    .retain(|&(other, time)| other != *range && minute < time + RETENTION_MINUTES);
+                takeovers.push((*range, minute));
+            }
+            for last_minute in last_minutes {
                 if is_owned {
                     last_minute.store(STILL_OWNED, Relaxed);
                 } else if last_minute.load(Relaxed) == STILL_OWNED {
@@ -107,7 +124,16 @@ impl SlotHistory {
         }
     }
 
+    pub fn list_takeovers_since(&self, unix_minute: u32) -> Vec<SlotRange> {
+        let takeovers = self.takeovers.lock();
+        takeovers
+            .iter()
+            .filter(|(_, minute)| *minute >= unix_minute)
+            .map(|(range, _)| *range)
+            .collect()
+    }
+
     pub fn was_owned_since(&self, slot: Slot, unix_minute: u32) -> bool {
-        self.0[usize::from(slot)].load(Relaxed) >= unix_minute.max(NEVER_OWNED + 1)
+        self.last_minutes[usize::from(slot)].load(Relaxed) >= unix_minute.max(NEVER_OWNED + 1)
     }
 }

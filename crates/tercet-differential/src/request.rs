@@ -86,6 +86,8 @@ impl Request {
                 "xadd" => self.has_argument("*"),
                 // Redis 7.2 lacks this ID.
                 "xread" => self.has_argument("+"),
+                // Redis 7.2 lacks AGGREGATE COUNT.
+                "zinter" | "zinterstore" | "zunion" | "zunionstore" => self.has_argument("COUNT"),
                 "hscan" | "sscan" | "zscan" => {
                     self.command[2] != b"0"
                         || !self.has_argument("COUNT")

@@ -32,19 +32,32 @@ const MAX_SLOTS_PER_READ: usize = 256;
 struct Cursor {
     slot: Slot,
     key_hash: u64,
-    /// The Unix minute of the scan's first call.
+    /// The Unix minute of the scan's first call, rounded down. It is even until [`Self::rewind`].
     start_minute: u32,
 }
 
 impl Cursor {
     fn decode(cursor: u64, now_minute: u32) -> Self {
-        let start_minute =
-            if cursor == 0 { now_minute } else { (cursor >> (SLOT_BITS + CURSOR_BITS)) as u32 };
+        let start_minute = if cursor == 0 {
+            now_minute & !1
+        } else {
+            (cursor >> (SLOT_BITS + CURSOR_BITS)) as u32
+        };
         Self {
             slot: (cursor % SLOT_COUNT as u64) as Slot,
             key_hash: cursor >> SLOT_BITS << (u64::BITS - CURSOR_BITS),
             start_minute: now_minute
                 .saturating_sub(now_minute.wrapping_sub(start_minute) % MINUTE_COUNT),
+        }
+    }
+
+    /// Moves back to `slot`, once in a scan.
+    fn rewind(&mut self, slot: Slot) {
+        if self.start_minute.is_multiple_of(2) {
+            self.start_minute = self.start_minute.saturating_sub(1);
+            if slot < self.slot {
+                (self.slot, self.key_hash) = (slot, 0);
+            }
         }
     }
 
@@ -168,10 +181,17 @@ impl ServerContext<'_> {
     ) -> CommandResult<ControlFlow<()>> {
         let node = self.node;
         let since_minute = call.cursor.start_minute.saturating_sub(NODE_LIST_AGE_MINUTES);
+        // A client may drop a failed node from its list, and continue on the others.
+        let takeovers = &node.slot_history.list_takeovers_since(call.cursor.start_minute);
+        if let Some(slot) = takeovers.iter().map(|range| range.first).min() {
+            call.cursor.rewind(slot);
+        }
         let iter_slots_from = move |first: Slot| {
             let slots = SlotRange { first: first.max(slots.first), ..slots };
             slots.iter().filter(move |&slot| {
-                node.slot_history.was_owned_since(slot, since_minute) || node.slots.is_served(slot)
+                node.slot_history.was_owned_since(slot, since_minute)
+                    || node.slots.is_served(slot)
+                    || takeovers.iter().any(|range| range.contains(slot))
             })
         };
         for slot in prefetch_slots(node, iter_slots_from(call.cursor.slot)) {
