@@ -7,3 +7,4 @@
   the command or the handoff wins. A command that has lost stops the slot's service before it unlocks, and is undone and redirected.
 - **Test:** `long_command_is_undone_and_redirected_for_a_handoff`.
 - **Cost:** the command runs twice. Independent testing found that invalidations waited for its end, so the node now invalidates all caches at once.
+- **Notes:** a slot that returns while the command still runs cannot be served there. The controller gives it to another node after 2 s (measured: 2.2 s).

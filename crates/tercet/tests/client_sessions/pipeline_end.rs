@@ -195,6 +195,11 @@ fn long_transaction_is_undone_and_redirected_for_a_handoff() {
 
 #[test]
 fn long_command_is_undone_and_redirected_for_a_handoff() {
+    assert!([8, 16, 32].into_iter().any(try_preempt_union), "no command was preempted");
+}
+
+/// Returns false if the command ends before the handoff.
+fn try_preempt_union(scale: usize) -> bool {
     let cluster = Cluster::start();
     let mut client = Client::connect_to_owner(&cluster, "a");
     let fill = "for n = 1, 100000 do redis.call('ZADD', KEYS[1], n, n) end";
@@ -212,19 +217,18 @@ fn long_command_is_undone_and_redirected_for_a_handoff() {
     let mut tracker = Client::connect_to_owner(&cluster, "a");
     tracker.call("HELLO 3");
     tracker.assert_replies("CLIENT TRACKING ON\nGET {a}cached", "+OK | null");
-    client.send(&format_union("{a}result", 8 * count.unwrap()));
+    client.send(&format_union("{a}result", scale * count.unwrap()));
     drain_owner(&cluster, "a");
     let invalidation = format!("{:?}", tracker.receive());
+    assert!(invalidation.contains("invalidate"), "{invalidation}");
     let reply = client.receive();
-    // An invalidation that names the key has waited for the end of the command.
-    assert!(
-        invalidation.contains("invalidate")
-            && (reply.as_error().is_none() || !invalidation.contains("cached")),
-        "{invalidation}"
-    );
-    assert!(reply.as_error().is_none_or(|error| error.starts_with("MOVED")), "{reply:?}");
     let exists = cluster.connect().call_until_success(["EXISTS", "{a}result"]);
     assert_eq!(exists.as_integer(), Some(i64::from(reply.as_error().is_none())));
+    let Some(error) = reply.as_error() else { return false };
+    assert!(error.starts_with("MOVED"), "{error}");
+    // An invalidation that names the key has waited for the end of the command.
+    assert!(!invalidation.contains("cached"), "{invalidation}");
+    true
 }
 
 /// Checks that the other clients of slot `a` learn of `move_slot` before a long command ends.
