@@ -24,6 +24,8 @@ pub(crate) struct ClientMemory {
     /// Excludes the connection that has the overcommit permit.
     used_bytes: CachePadded<AtomicUsize>,
     pub overcommit_permit: Semaphore,
+    /// The number of connections that were closed because they held memory without progress.
+    pub reclaimed_connection_count: AtomicUsize,
     pub scripts: ScriptMemory,
 }
 
@@ -36,6 +38,7 @@ impl ClientMemory {
             limit_bytes: limit_bytes as usize,
             used_bytes: Default::default(),
             overcommit_permit: Semaphore::new(1),
+            reclaimed_connection_count: AtomicUsize::new(0),
             scripts: ScriptMemory::new(limit_bytes as usize / 2),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -198,13 +199,21 @@ impl ServerContext<'_> {
 impl SessionState {
     /// Waits until `bytes` are reserved for the current operation. It must not hold a slot's lock.
     pub async fn wait_for_reply_memory(&self, bytes: usize) -> CommandResult {
-        let threshold_bytes = self.node.client_memory.get_threshold_bytes();
-        let reservation = poll_fn(|_| {
+        let memory = &self.node.client_memory;
+        let mut reservation = poll_fn(|_| {
             let is_ready = self.client.is_killed()
-                || self.memory_account.poll_reservation(bytes, threshold_bytes);
+                || self.memory_account.poll_reservation(bytes, memory.get_threshold_bytes());
             if is_ready { Poll::Ready(()) } else { Poll::Pending }
         });
-        tokio::time::timeout(MEMORY_TIMEOUT, reservation).await.map_err(|_| make_memory_error())?;
+        let mut reclaimed_count = memory.reclaimed_connection_count.load(Relaxed);
+        while tokio::time::timeout(MEMORY_TIMEOUT, &mut reservation).await.is_err() {
+            // The queue is first in, first out, so it ends if its stalled connections are being closed.
+            let new_count = memory.reclaimed_connection_count.load(Relaxed);
+            if std::mem::replace(&mut reclaimed_count, new_count) == new_count {
+                return Err(make_memory_error());
+            }
+            self.check_connected_after_delay()?;
+        }
         self.check_connected_after_delay()
     }
 }

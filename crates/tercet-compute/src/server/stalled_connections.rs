@@ -54,11 +54,15 @@ pub(super) async fn close_stalled_connections(node: &'static Node) {
 
 /// Closes `stalled_clients`, given with their sizes, until the usage is half of the threshold.
 fn close_largest_connections(memory: &ClientMemory, mut stalled_clients: Vec<(usize, &Client)>) {
+    let close_connection = |held_bytes, client: &Client| {
+        memory.reclaimed_connection_count.fetch_add(usize::from(!client.is_killed()), Relaxed);
+        client.kill_for_memory(held_bytes, "--max-client-memory");
+    };
     let has_overcommit_permit =
         |(_, client): &mut (usize, &Client)| client.activity.has_overcommit_permit.load(Relaxed);
     let holder = stalled_clients.extract_if(.., has_overcommit_permit).next();
     match holder {
-        Some((held_bytes, client)) => client.kill_for_memory(held_bytes, "--max-client-memory"),
+        Some((held_bytes, client)) => close_connection(held_bytes, client),
         // The queue for the overcommit permit advances, so those in it are only slowed down.
         None => stalled_clients.retain(|(_, client)| {
             !client.activity.awaits_memory.load(Relaxed) || client.activity.output_bytes.get() > 0
@@ -70,6 +74,6 @@ fn close_largest_connections(memory: &ClientMemory, mut stalled_clients: Vec<(us
         && let Some((held_bytes, client)) = stalled_clients.pop()
     {
         excess_bytes = excess_bytes.saturating_sub(held_bytes);
-        client.kill_for_memory(held_bytes, "--max-client-memory");
+        close_connection(held_bytes, client);
     }
 }

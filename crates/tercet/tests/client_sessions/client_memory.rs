@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use tercet_resp::encode_request;
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, allow_known_failure, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
 
 use crate::support::{Client, configure_single_node, read_peak_rss_bytes};
 
@@ -60,13 +60,8 @@ impl Node {
             self.client.assert_replies("SET small 1\nGET small", "+OK | '1'");
             std::thread::sleep(Duration::from_millis(50));
         }
-        wait_until("the stalled connections are closed", DEFAULT_TIMEOUT, || {
-            let reply = self.client.call("GET k");
-            let is_refused = reply.as_error().is_some_and(|error| error.starts_with("OOM"));
-            assert!(is_refused || reply.as_bytes().is_some_and(|value| value.len() == VALUE_BYTES));
-            allow_known_failure(if is_refused { Err("GET got OOM".into()) } else { Ok(()) });
-            !is_refused
-        });
+        let reply = self.client.call("GET k");
+        assert_eq!(reply.as_bytes().map(<[u8]>::len), Some(VALUE_BYTES), "{:?}", reply.as_error());
         let growth_bytes = read_peak_rss_bytes(&self.cluster) - self.initial_bytes;
         println!("the peak RSS grew by {} MiB", growth_bytes >> 20);
         // The bound of docs/compute.md: the budget twice, the overcommit permit, and each connection's share.
@@ -74,25 +69,14 @@ impl Node {
     }
 }
 
-fn ignore_replies(request: &str) {
-    let mut node = Node::start();
-    let _streams = node.send_without_reading(request.repeat(20).as_bytes());
-    node.assert_bounded();
-}
-
 #[test]
 fn clients_that_do_not_read_their_replies() {
-    ignore_replies("GET k\n");
-}
-
-#[test]
-fn clients_that_do_not_read_the_replies_of_transactions() {
-    ignore_replies("MULTI\nGET k\nGET k\nEXEC\n");
-}
-
-#[test]
-fn clients_that_do_not_read_the_replies_of_scripts() {
-    ignore_replies("EVAL 'return redis.call(\"GET\", KEYS[1])' 1 k\n");
+    let mut node = Node::start();
+    let script = "EVAL 'return redis.call(\"GET\", KEYS[1])' 1 k\n";
+    for request in ["GET k\n", "MULTI\nGET k\nGET k\nEXEC\n", script] {
+        let _streams = node.send_without_reading(request.repeat(20).as_bytes());
+        node.assert_bounded();
+    }
 }
 
 #[test]
@@ -103,7 +87,20 @@ fn clients_that_do_not_read_the_replies_of_keys() {
     node.assert_bounded();
 }
 
-/// The node closes this few connections well within the 10 s that a reply may wait.
+/// Each reply needs the overcommit permit, so closing its connection takes over a second.
+#[test]
+fn large_reply_waits_for_as_long_as_stalled_clients_are_being_closed() {
+    const STALLED_CLIENT_COUNT: usize = 12;
+    let mut node = Node::start();
+    node.client.call(&format!("SETRANGE large {LIMIT_BYTES} x"));
+    let _streams = node.open_stalled_connections(STALLED_CLIENT_COUNT, b"ECHO 1\nGET large\n");
+    let calls = format!("cmdstat_echo:calls={STALLED_CLIENT_COUNT},");
+    node.client.wait_for_reply("INFO commandstats", &calls);
+    std::thread::sleep(Duration::from_millis(200));
+    let reply = node.client.call("GET large");
+    assert_eq!(reply.as_bytes().map(<[u8]>::len), Some(LIMIT_BYTES + 1), "{:?}", reply.as_error());
+}
+
 #[test]
 fn large_reply_needs_no_retry_while_stalled_clients_fill_the_limit() {
     let mut node = Node::start();
