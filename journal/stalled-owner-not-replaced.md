@@ -16,6 +16,3 @@ Such reports are now marked, and need cluster version 5 (`brief_report_does_not_
 **Cost.** After a failed session, that node's statistics of slots and keys are not updated for 10 s.
 
 **Limit.** Full reports are tried again every 10 s. A stall that starts then is reported up to 3.5 s later.
-
-**Open.** In the throttled zone, the other nodes' reports can be late too, and then none counts as able to take the slots. Sending brief reports
-whenever a backlog forms was tried, and left a gap of 22 s in two of nine runs. Leadership would have to leave such a zone.

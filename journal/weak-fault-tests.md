@@ -15,5 +15,5 @@ Found by a review of the project's records (model-run).
 | Event loop time of DUMP in a script | The case was removed | Restored |
 | `interruptions` | The lagging replica was restarted with a higher catch-up rate | Restored, since a catch-up now ends at any write rate |
 | `many_arguments` | The bound of 20 ns per argument became a ratio | Both. Nine runs on a busy machine took 5 to 11 ns |
-| Drains in `capacity` | TRYAGAIN was accepted | It is an error. `scale_out`, which is under load, still accepts it |
-| `client_memory` | A large GET behind 200 stalled clients may get OOM and be repeated | The strict form failed once in nine runs, and is a known failure. The node cannot tell that client from the others before it has sent to it, and needs a second to close each budget's worth. With up to 48 stalled clients, a new test allows no retry |
+| Drains in `capacity` | TRYAGAIN was accepted | It is an error, also in `scale_out` |
+| `client_memory` | A large GET behind 200 stalled clients may get OOM and be repeated | Restored, with all three kinds of request on one node again, since [the cause is fixed](reply-behind-stalled-clients.md) |

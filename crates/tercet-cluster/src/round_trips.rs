@@ -64,7 +64,7 @@ impl Topology {
     }
 }
 
-pub(crate) fn find_median<T: Ord + Copy>(values: impl IntoIterator<Item = T>) -> Option<T> {
+pub fn find_median<T: Ord + Copy>(values: impl IntoIterator<Item = T>) -> Option<T> {
     let mut values = Vec::from_iter(values);
     let index = values.len().checked_sub(1)? / 2;
     Some(*values.select_nth_unstable(index).1)

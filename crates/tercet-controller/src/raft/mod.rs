@@ -101,8 +101,7 @@ pub struct RaftNode {
     /// Set after admission.
     member: OnceLock<Member>,
     peers: Mutex<BTreeMap<String, PeerSample>>,
-    /// The peers that did not answer the last [`PeerRequest::Echo`].
-    failed_echo_addresses: Mutex<BTreeSet<String>>,
+    echoes: Mutex<BTreeMap<String, peers::EchoHistory>>,
     leader_contact: Mutex<LeaderContact>,
     /// This controller requests no votes before then.
     earliest_campaign_time: Arc<Mutex<Instant>>,
@@ -130,7 +129,7 @@ impl RaftNode {
             membership_lock: Default::default(),
             member: OnceLock::new(),
             peers: Mutex::default(),
-            failed_echo_addresses: Mutex::default(),
+            echoes: Mutex::default(),
             leader_contact: Mutex::default(),
             earliest_campaign_time: Arc::new(Mutex::new(Instant::now())),
         })

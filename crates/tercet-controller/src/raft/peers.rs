@@ -1,12 +1,13 @@
 //! Measures the other controllers, and transfers leadership away from a slow leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
+use tercet_cluster::find_median;
 use tercet_cluster::status::{ControllerStatus, NodeState};
 use tercet_wire::ClusterVersion;
 use tokio::task::JoinSet;
@@ -36,6 +37,7 @@ const ECHO_VERSION: ClusterVersion = ClusterVersion(5);
 /// Exceeds a jumbo frame.
 const ECHO_LENGTH: usize = 10_000;
 const ECHO_TIMEOUT: Duration = Duration::from_secs(2);
+const ECHO_SAMPLE_COUNT: usize = 5;
 /// For this long an unreachable leader leaves the election to the others. If it has entries that it
 /// could not send, its transfer fails, and its longer log would win.
 const RESIGNATION_DURATION: Duration = Duration::from_secs(3);
@@ -68,6 +70,25 @@ impl PeerSample {
     }
 }
 
+#[derive(Default)]
+pub struct EchoHistory {
+    has_last_failed: bool,
+    durations: VecDeque<Duration>,
+}
+
+impl EchoHistory {
+    fn record_echo(&mut self, duration: Duration, has_failed: bool) {
+        self.has_last_failed = has_failed;
+        self.durations.push_front(duration);
+        self.durations.truncate(ECHO_SAMPLE_COUNT);
+    }
+
+    /// The median ignores an occasional retransmission.
+    fn get_round_trip(&self) -> Duration {
+        find_median(self.durations.iter().copied()).unwrap_or_default()
+    }
+}
+
 impl RaftNode {
     pub(super) fn is_disk_stalled(&self) -> bool {
         self.store.get_sync_delay() >= STALLED_SYNC_DURATION
@@ -75,12 +96,18 @@ impl RaftNode {
 
     pub(super) fn get_health(&self) -> PeerHealth {
         let mut unreachable_addresses = self.get_peer_addresses();
-        let peers = self.peers.lock();
+        let (peers, echoes) = (self.peers.lock(), self.echoes.lock());
         unreachable_addresses.retain(|address| {
             !peers.get(address).is_some_and(PeerSample::is_current)
-                || self.failed_echo_addresses.lock().contains(address)
+                || echoes.get(address).is_some_and(|history| history.has_last_failed)
         });
-        let round_trips = peers.values().filter(|peer| peer.is_up()).map(|peer| peer.round_trip);
+        // A throttled link passes small messages at once, but delays reports and topologies.
+        let round_trips = peers.iter().filter(|(_, peer)| peer.is_up()).map(|(address, peer)| {
+            echoes
+                .get(address)
+                .map_or(Duration::ZERO, EchoHistory::get_round_trip)
+                .max(peer.round_trip)
+        });
         PeerHealth {
             zone: self.zone.clone(),
             is_admitted: self.member.get().is_some(),
@@ -206,7 +233,7 @@ async fn sample_peer(node: Arc<RaftNode>, address: String) {
     }
 }
 
-/// Detects a link that drops large packets. Heartbeats pass such a link, but a topology does not.
+/// Detects a link that drops or delays large packets. Heartbeats pass such a link, but a topology does not.
 async fn send_echo_requests(node: Arc<RaftNode>, address: String) {
     loop {
         sleep(SAMPLE_INTERVAL).await;
@@ -214,10 +241,16 @@ async fn send_echo_requests(node: Arc<RaftNode>, address: String) {
             continue;
         }
         let request = PeerRequest::Echo(vec![0; ECHO_LENGTH]);
-        match node.pool.call_peer::<Vec<u8>>(&address, request, ECHO_TIMEOUT).await {
-            Ok(_) => node.failed_echo_addresses.lock().remove(&address),
-            Err(_) => node.failed_echo_addresses.lock().insert(address.clone()),
-        };
+        let start_time = Instant::now();
+        let result = node.pool.call_peer::<Vec<u8>>(&address, request, ECHO_TIMEOUT).await;
+        let is_reachable = node.peers.lock().get(&address).is_some_and(PeerSample::is_current);
+        let mut echoes = node.echoes.lock();
+        let history = echoes.entry(address.clone()).or_default();
+        history.record_echo(start_time.elapsed(), result.is_err());
+        if !is_reachable {
+            // The timeouts of an outage say nothing about the link after it.
+            history.durations.clear();
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Internal links that drop only large packets, as after an MTU mismatch.
+//! Internal links that drop or delay only large packets, as after an MTU mismatch or under a rate limit.
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -17,8 +17,16 @@ const DELAY_PER_BYTE: Duration = Duration::from_nanos(100);
 /// The limit of P5.
 const MAX_UNAVAILABILITY: Duration = Duration::from_secs(10);
 
+type Fault = Arc<LinkFault>;
 /// Takes the caller's preamble and the address called, and returns whether that link is faulty.
-type Fault = Arc<OnceLock<Box<dyn Fn(&Preamble, &str) -> bool + Send + Sync>>>;
+type LinkSelector = Box<dyn Fn(&Preamble, &str) -> bool + Send + Sync>;
+
+#[derive(Default)]
+struct LinkFault {
+    selector: OnceLock<LinkSelector>,
+    /// If set, large packets are throttled to this rate instead of being dropped.
+    bytes_per_second: Option<u32>,
+}
 
 /// Each controller is behind a proxy.
 fn start_cluster(fault: &Fault) -> Cluster {
@@ -58,11 +66,11 @@ fn forward_connection(
     client.read_exact(&mut body)?;
     server.write_all(&[&header[..], &body].concat())?;
     let preamble = tercet_wire::decode_message(&body).map_err(io::Error::other)?;
-    let is_faulty = || fault.get().is_some_and(|is_faulty| is_faulty(&preamble, address));
+    let is_faulty = || fault.selector.get().is_some_and(|is_faulty| is_faulty(&preamble, address));
     thread::scope(|scope| {
         for (source, destination) in [(client, server), (server, client)] {
             scope.spawn(move || {
-                _ = forward_bytes(source, destination, is_faulty);
+                _ = forward_bytes(source, destination, fault.bytes_per_second, is_faulty);
                 _ = destination.shutdown(Shutdown::Both);
             });
         }
@@ -73,13 +81,19 @@ fn forward_connection(
 fn forward_bytes(
     mut source: &TcpStream,
     mut destination: &TcpStream,
+    bytes_per_second: Option<u32>,
     is_faulty: impl Fn() -> bool,
 ) -> io::Result<()> {
     destination.set_nodelay(true)?;
     let (mut buffer, mut has_lost_packet) = (vec![0; 64 << 10], false);
     while let length @ 1.. = source.read(&mut buffer)? {
-        // TCP delivers nothing that follows a lost packet.
-        has_lost_packet |= length > MTU && is_faulty();
+        if length > MTU && is_faulty() {
+            match bytes_per_second {
+                Some(rate) => thread::sleep(Duration::from_secs(length as u64) / rate),
+                // TCP delivers nothing that follows a lost packet.
+                None => has_lost_packet = true,
+            }
+        }
         if !has_lost_packet {
             thread::sleep(DELAY_PER_BYTE * length as u32);
             destination.write_all(&buffer[..length])?;
@@ -114,7 +128,7 @@ fn replaces_leader_that_cannot_send_the_topology() {
     wait_until_healthy(&cluster);
     assert_eq!(send_large_library(&cluster).receive().unwrap().as_str(), Some("large"));
     let leader_address = wait_until_healthy(&cluster).leader_address;
-    _ = fault.set(Box::new(move |caller, address| {
+    _ = fault.selector.set(Box::new(move |caller, address| {
         caller.address == leader_address || address == leader_address
     }));
     assert_restarted_node_serves(&mut cluster);
@@ -125,7 +139,7 @@ fn replaces_leader_that_cannot_replicate_an_entry() {
     let fault = Fault::default();
     let mut cluster = start_cluster(&fault);
     let leader_address = wait_until_healthy(&cluster).leader_address;
-    _ = fault.set(Box::new(move |caller, address| {
+    _ = fault.selector.set(Box::new(move |caller, address| {
         caller.service == Service::Raft
             && (caller.address == leader_address || address == leader_address)
     }));
@@ -135,13 +149,28 @@ fn replaces_leader_that_cannot_replicate_an_entry() {
 }
 
 #[test]
+fn replaces_leader_whose_links_are_throttled() {
+    let fault = Arc::new(LinkFault { bytes_per_second: Some(20_000), ..LinkFault::default() });
+    let cluster = start_cluster(&fault);
+    let leader_address = wait_until_healthy(&cluster).leader_address;
+    let throttled_address = leader_address.clone();
+    _ = fault.selector.set(Box::new(move |caller, address| {
+        caller.address == throttled_address || address == throttled_address
+    }));
+    // A new leader keeps leadership for 10 s.
+    wait_until("another controller leads", 2 * MAX_UNAVAILABILITY, || {
+        read_status(&cluster).is_some_and(|status| status.leader_address != leader_address)
+    });
+}
+
+#[test]
 fn node_gets_topology_through_relay_although_leader_accepts_its_sessions() {
     let fault = Fault::default();
     let mut cluster = start_cluster(&fault);
     wait_until_healthy(&cluster);
     assert_eq!(send_large_library(&cluster).receive().unwrap().as_str(), Some("large"));
     let link = [cluster.node(0).address.clone(), wait_until_healthy(&cluster).leader_address];
-    _ = fault.set(Box::new(move |caller, address| link == [&caller.address, address]));
+    _ = fault.selector.set(Box::new(move |caller, address| link == [&caller.address, address]));
     assert_restarted_node_serves(&mut cluster);
 }
 
@@ -154,7 +183,7 @@ fn compute_node_whose_reports_are_too_large_sends_brief_ones() {
     let mut connection = Connection::open(&address).unwrap();
     (0..3000).for_each(|index| connection.send(["SET", &index.to_string(), "1"]).unwrap());
     (0..3000).for_each(|_| assert!(connection.receive().unwrap().is_ok()));
-    _ = fault.set(Box::new(move |caller, _| caller.address == address));
+    _ = fault.selector.set(Box::new(move |caller, _| caller.address == address));
     for (description, expected) in [("the reports stop", false), ("the reports resume", true)] {
         wait_until(description, DEFAULT_TIMEOUT, || {
             read_status(&cluster).is_some_and(|status| {
@@ -181,7 +210,7 @@ fn replaces_owner_that_cannot_fetch_evicted_values() {
     let owner = cluster.find_owner("tag");
     let address = cluster.node(owner).address.clone();
     let mut connection = Connection::open(&address).unwrap();
-    _ = fault.set(Box::new(move |caller, _| caller.address == address));
+    _ = fault.selector.set(Box::new(move |caller, _| caller.address == address));
     let start_time = Instant::now();
     let evicted_key = keys.iter().find(|key| connection.call(["GET", key]).as_error().is_some());
     let timeout = MAX_UNAVAILABILITY.saturating_sub(start_time.elapsed());

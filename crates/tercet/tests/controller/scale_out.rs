@@ -54,7 +54,7 @@ fn doubles_under_load_of_two_recorders() {
     let history = merge_histories(parts).unwrap();
     let verdict = check_history(&history, &CheckConfig::default());
     assert_eq!((history.addresses.len(), history.slots.len()), (6, 128));
-    let is_retryable = |code: &String| ["MOVED", "TRYAGAIN", "conflict"].contains(&code.as_str());
+    let is_retryable = |code: &String| ["MOVED", "conflict"].contains(&code.as_str());
     assert!(
         verdict.violations.is_empty() && verdict.failure_counts.keys().all(is_retryable),
         "{verdict}"
