@@ -74,7 +74,13 @@ async fn run_controller(config: ControllerConfig) -> anyhow::Result<()> {
     monitoring::spawn_server(&controller, network).await?;
     handshake_runtime.spawn(accept_connections(controller.clone(), listener, Handle::current()));
     let raft = controller.node.start_raft().await?;
-    leader::run_leader_terms(&controller, &raft).await
+    tokio::select! {
+        result = leader::run_leader_terms(&controller, &raft) => result,
+        () = controller.node.wait_until_superseded() => {
+            let address = controller.config.node.advertised_address();
+            anyhow::bail!("another running controller has the advertised address {address}")
+        }
+    }
 }
 
 async fn send_clock(controller: &Controller, mut connection: Connection) -> anyhow::Result<()> {

@@ -101,6 +101,7 @@ pub struct RaftNode {
     /// Set after admission.
     member: OnceLock<Member>,
     peers: Mutex<BTreeMap<String, PeerSample>>,
+    process_id: u64,
     echoes: Mutex<BTreeMap<String, peers::EchoHistory>>,
     leader_contact: Mutex<LeaderContact>,
     /// This controller requests no votes before then.
@@ -129,6 +130,7 @@ impl RaftNode {
             membership_lock: Default::default(),
             member: OnceLock::new(),
             peers: Mutex::default(),
+            process_id: rand::random(),
             echoes: Mutex::default(),
             leader_contact: Mutex::default(),
             earliest_campaign_time: Arc::new(Mutex::new(Instant::now())),

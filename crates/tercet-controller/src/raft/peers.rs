@@ -14,11 +14,12 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::election::send_heartbeats;
-use super::rpc::PeerRequest;
+use super::rpc::{ConnectionPool, PeerRequest};
 use super::{Raft, RaftNode, compute_member_id};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
+const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const SLOWDOWN_FACTOR: u32 = 4;
 const MIN_SLOW_COMMIT_DELAY: Duration = Duration::from_millis(15);
 /// A sync counts toward the commit delay only once it has taken longer than this.
@@ -52,6 +53,8 @@ pub struct PeerHealth {
     /// The members that do not answer this controller's requests, or only the small ones.
     unreachable_addresses: Vec<String>,
     machine_id: u64,
+    /// Random for each process.
+    process_id: u64,
 }
 
 pub struct PeerSample {
@@ -116,6 +119,24 @@ impl RaftNode {
             is_disk_stalled: self.is_disk_stalled(),
             unreachable_addresses,
             machine_id: self.get_machine_id(),
+            process_id: self.process_id,
+        }
+    }
+
+    /// Returns once another admitted controller answers at this one's advertised address. As the
+    /// leader, this one would keep its quorum over its own connections, while no node can find it.
+    pub async fn wait_until_superseded(&self) {
+        loop {
+            sleep(ADDRESS_CHECK_INTERVAL).await;
+            // An old connection would still lead to this process.
+            let pool = ConnectionPool::new(self.pool.network.clone());
+            let result =
+                pool.call_peer(&self.address, PeerRequest::GetHealth, SAMPLE_TIMEOUT).await;
+            if let Ok(PeerHealth { is_admitted: true, process_id, .. }) = result
+                && process_id != self.process_id
+            {
+                return;
+            }
         }
     }
 

@@ -61,6 +61,16 @@ fn refuses_storage_node_with_used_address_or_disk() {
 }
 
 #[test]
+fn controller_exits_if_another_answers_at_its_address() {
+    let mut cluster = Cluster::start();
+    let address = cluster.get_addresses(Role::Controller).remove(0);
+    let directory = cluster.directory().join("empty").display().to_string();
+    let flags = [("--advertise", address.as_str()), ("--data-dir", &directory)];
+    let message = format!("another running controller has the advertised address {address}");
+    assert_refused(&mut cluster, Role::Controller, &flags, &message);
+}
+
+#[test]
 fn controller_on_tmpfs_needs_the_flag() {
     let mut cluster = Cluster::start();
     let node = cluster.find_nodes(Role::Controller)[0];
