@@ -1,5 +1,9 @@
 //! The libraries, scripts, users and settings of a backup over time.
 
+use std::ops::Range;
+
+use tercet_cluster::ChangeTimes;
+
 use crate::format::{Manifest, Metadata, MetadataChange};
 
 #[derive(Default)]
@@ -8,6 +12,8 @@ pub struct MetadataHistory {
     /// The number of `changes` that are the initial state.
     initial_count: Option<usize>,
     latest: Metadata,
+    /// The times at which a key had values that the backup command never saw.
+    gaps: Vec<(String, Range<u64>)>,
     /// The end of the last increment.
     latest_ms: u64,
     /// Later changes may be missing. `None` if no controller was out of reach at the end.
@@ -30,16 +36,39 @@ impl MetadataHistory {
                 .collect(),
         };
         self.latest_ms = manifest.end_ms;
-        changes.iter().for_each(|change| change.apply_to(&mut self.latest));
-        self.changes.extend(changes);
+        changes.into_iter().for_each(|change| self.add_change(change));
         self.initial_count.get_or_insert(self.changes.len());
+    }
+
+    /// Prefers the time that the writer has stored to that of the change's arrival.
+    fn add_change(&mut self, mut change: MetadataChange) {
+        let [old, new] = [self.latest.get(&change.key), change.value.as_ref()]
+            .map(|value| ChangeTimes::split_value(value.map_or(&[], |value| value)).1);
+        let change_count = new.change_count.saturating_sub(old.change_count) as usize;
+        if self.initial_count.is_some() && change_count > 0 && new.times_ms[0] > 0 {
+            change.time_ms = new.times_ms[0].max(change.earliest_ms).min(change.time_ms);
+            if change_count > 1 {
+                let first_ms = new.times_ms.get(change_count - 1).copied().unwrap_or(0);
+                self.gaps
+                    .push((change.key.clone(), first_ms.max(change.earliest_ms)..change.time_ms));
+            }
+            change.earliest_ms = change.time_ms;
+        }
+        change.apply_to(&mut self.latest);
+        self.changes.push(change);
+    }
+
+    /// Returns the span around `time_ms` for which the backup lacks the value of `key`.
+    pub fn find_gap(&self, key: &str, time_ms: u64) -> Option<Range<u64>> {
+        let gap = self.gaps.iter().find(|gap| gap.0 == key && gap.1.contains(&time_ms));
+        gap.map(|(_, times)| times.clone())
     }
 
     /// The state at `time_ms`, or `u64::MAX` for the latest.
     pub fn get_state(&self, time_ms: u64) -> Metadata {
         let (initial, later) = self.changes.split_at(self.initial_count.unwrap_or(0));
         let mut metadata = Metadata::new();
-        (initial.iter().chain(later.iter().take_while(|change| change.time_ms <= time_ms)))
+        (initial.iter().chain(later.iter().filter(|change| change.time_ms <= time_ms)))
             .for_each(|change| change.apply_to(&mut metadata));
         metadata
     }

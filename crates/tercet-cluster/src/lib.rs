@@ -4,6 +4,7 @@
 
 #![forbid(unsafe_code)]
 
+mod change_times;
 mod command;
 mod delta;
 mod groups;
@@ -16,6 +17,7 @@ mod state;
 pub mod status;
 mod topology;
 
+pub use change_times::ChangeTimes;
 pub use command::*;
 pub use delta::TopologyDelta;
 pub use report::*;

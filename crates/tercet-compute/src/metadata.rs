@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::{Mutex, RwLock};
-use tercet_cluster::{MetadataEntry, Topology};
+use tercet_cluster::{ChangeTimes, MetadataEntry, Topology};
 use tercet_controller_client::ControllerClient;
 use tercet_scripting::Libraries;
 
@@ -66,11 +66,16 @@ pub(crate) struct Metadata {
     pub libraries: Arc<Libraries>,
     /// Indexed by [`MetadataKey`].
     revisions: [Option<u64>; 3],
+    change_times: [ChangeTimes; 3],
 }
 
 impl Metadata {
     pub fn get_revision(&self, key: MetadataKey) -> Option<u64> {
         self.revisions[key as usize]
+    }
+
+    pub fn get_change_times(&self, key: MetadataKey) -> ChangeTimes {
+        self.change_times[key as usize]
     }
 
     /// Returns the next generation, if `entries` differ.
@@ -80,11 +85,14 @@ impl Metadata {
         if revisions == self.revisions {
             return Ok(None);
         }
+        let parts = entries.map(|entry| entry.map(|entry| ChangeTimes::split_value(&entry.value)));
+        let change_times = parts.map(|parts| parts.unwrap_or_default().1);
         let find_changed_value = |key: MetadataKey| {
-            let entry = entries[key as usize]?;
-            (Some(entry.revision) != self.revisions[key as usize]).then_some(&entry.value)
+            let (value, _) = parts[key as usize]?;
+            (revisions[key as usize] != self.revisions[key as usize]).then_some(value)
         };
-        let mut next = Self { generation: self.generation + 1, revisions, ..self.clone() };
+        let mut next =
+            Self { generation: self.generation + 1, revisions, change_times, ..self.clone() };
         if let Some(value) = find_changed_value(MetadataKey::Settings) {
             next.settings = Settings::new(decode_value(value).context("cannot read the settings")?);
         }
@@ -114,6 +122,7 @@ impl MetadataCache {
             users: Arc::new(Users::new(default_password)),
             libraries: Arc::default(),
             revisions: [None; 3],
+            change_times: Default::default(),
         };
         let metadata = initial.apply_entries(&collect_entries(topology))?.unwrap_or(initial);
         Ok(Self {

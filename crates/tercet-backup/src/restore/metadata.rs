@@ -1,14 +1,15 @@
 //! Restores function libraries, scripts, users and settings.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use tercet_controller_client::ControllerClient;
+use tercet_cluster::ChangeTimes;
 use tercet_loader::CONTROLLER_TIMEOUT;
 use tokio::time::timeout;
 
 use super::RestoreArgs;
 use crate::catalog::Backup;
 use crate::format::format_time;
+use crate::reader::Source;
 
 const FUNCTIONS_KEY: &str = "compute/functions";
 const SCRIPT_KEY_PREFIX: &str = "compute/scripts/";
@@ -19,11 +20,12 @@ const USERS_AND_SETTINGS_KEYS: [&str; 2] = ["compute/settings", "compute/users"]
 pub type ConvertValue = fn(&str, Option<&[u8]>) -> Result<Vec<u8>>;
 
 pub(super) async fn restore_metadata(
-    controller: &ControllerClient,
+    source: &Source,
     backup: &Backup,
     args: &RestoreArgs,
     convert_value: ConvertValue,
 ) -> Result<()> {
+    let controller = &source.controller;
     let time_ms = args.time.unwrap_or(u64::MAX);
     let metadata = backup.metadata.get_state(time_ms);
     let get_current = |key: &str| controller.get_topology().metadata.get(key).cloned();
@@ -41,8 +43,18 @@ pub(super) async fn restore_metadata(
         }
     }
     let requested_keys = USERS_AND_SETTINGS_KEYS.into_iter().filter(|_| args.users_and_settings);
+    let mut gaps = Vec::new();
     for key in [FUNCTIONS_KEY].into_iter().chain(requested_keys) {
-        let (value, current) = (metadata.get(key), get_current(key));
+        let value = metadata.get(key).map(|value| ChangeTimes::split_value(value).0);
+        let current = get_current(key);
+        let (current_value, change_times) =
+            ChangeTimes::split_value(current.as_ref().map_or(&[], |entry| &entry.value));
+        let is_replaced = key != FUNCTIONS_KEY || args.overwrite || current.is_none();
+        if let Some(times) = backup.metadata.find_gap(key, time_ms).filter(|_| is_replaced) {
+            let [start, end] = [times.start, times.end].map(format_time);
+            gaps.push(format!("{key} between {start} and {end}"));
+            continue;
+        }
         let unconfirmed_ms = backup.metadata.find_unconfirmed_time(key, time_ms);
         if let Some(since) = unconfirmed_ms.map(format_time) {
             tracing::warn!(
@@ -53,16 +65,27 @@ pub(super) async fn restore_metadata(
         if value.is_none() && (current.is_none() || unconfirmed_ms.is_some()) {
             continue;
         }
-        if key != FUNCTIONS_KEY || args.overwrite || current.is_none() {
-            let value = convert_value(key, value.map(|value| &value[..]))?;
+        if is_replaced {
+            let mut value = convert_value(key, value)?;
+            let now_ms = *source.read_clock().await?.start();
+            change_times.append_suffix(
+                &mut value,
+                now_ms,
+                controller.get_topology().get_cluster_version(),
+            );
             let revision = current.map(|entry| entry.revision);
             store(key, revision, value.into()).await?.with_context(|| describe_failure(key))?;
-        } else if value.is_some() && value != current.as_ref().map(|entry| &entry.value) {
+        } else if value.is_some_and(|value| value != current_value) {
             tracing::warn!(
                 "the cluster keeps its own function libraries; --overwrite replaces them"
             );
         }
     }
+    ensure!(
+        gaps.is_empty(),
+        "the backup command missed several changes of {}. The cluster keeps its own value, and all keys are restored; a --time outside that span restores both",
+        gaps.join(", and of ")
+    );
     Ok(())
 }
 

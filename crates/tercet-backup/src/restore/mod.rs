@@ -31,6 +31,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use crate::catalog::{Backup, Selection, find_latest_path, list_backup_names};
 use crate::format::{Manifest, SlotGroup, format_time, get_slot_group};
 use crate::location::{Location, LocationArgs};
+use crate::reader::Source;
 use crate::table::visit_keys;
 
 const WRITER_COUNT: usize = 128;
@@ -194,7 +195,7 @@ pub fn run_restore(args: RestoreArgs, convert_value: ConvertValue) -> Result<()>
     let result = result.and_then(|()| {
         if args.filter.selects_all() {
             return runtime.block_on(restore_metadata(
-                &controller,
+                &Source::new(network, controller),
                 &restore.backup,
                 &args,
                 convert_value,

@@ -10,6 +10,7 @@ use tokio::time::timeout;
 
 use super::Node;
 use crate::metadata::{Metadata, MetadataKey, UPDATE_TIMEOUT};
+use crate::replication::read_timestamp_ms;
 
 const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_millis(200);
 
@@ -60,8 +61,12 @@ impl Node {
             refresh()?;
             let metadata = self.metadata.get_current();
             let (name, revision) = (key.get_name(), metadata.get_revision(key));
+            let change_times = metadata.get_change_times(key);
             let (value, result) = update(metadata).await?;
-            let Some(value) = value else { return Ok(result) };
+            let Some(mut value) = value else { return Ok(result) };
+            let topology = self.controller.get_topology();
+            let time_ms = read_timestamp_ms(&topology);
+            change_times.append_suffix(&mut value, time_ms, topology.get_cluster_version());
             let can_fit = name.len() + value.len() <= MAX_METADATA_BYTES;
             let session_count = self.controller.count_sessions();
             let swap = self.controller.swap_metadata(name.to_owned(), revision, Some(value.into()));

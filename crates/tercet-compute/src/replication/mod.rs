@@ -33,7 +33,7 @@ pub(crate) use self::batch_scheduler::{BatchScheduler, NextRound};
 pub use self::capacity_gate::NoQuorum;
 use self::leases::Leases;
 pub use self::slot_log::{CommitError, Fenced, SlotLog};
-pub use self::storage_time::{read_storage_time_ms, track_controller_clocks};
+pub use self::storage_time::{read_storage_time_ms, read_timestamp_ms, track_controller_clocks};
 use crate::config::ComputeConfig;
 use crate::event_loops::{EventLoops, spawn_event_loop};
 

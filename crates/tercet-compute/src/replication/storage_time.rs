@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tercet_cluster::Topology;
 use tercet_controller_client::{ControllerClient, read_controller_clocks};
 use tercet_log::lease_holder::StorageClocks;
 use tercet_log::{NodeId, REPLICA_COUNT};
@@ -25,6 +26,14 @@ pub fn read_storage_time_ms(
     let find_offset = |replicas| STORAGE_CLOCKS.lock().find_median_offset(replicas);
     let offset = replica_sets.into_iter().find_map(find_offset);
     offset.map_or(0, |offset| read_clocks().resolve_wall_clock_ms(offset.min_ms))
+}
+
+/// The time that a record would carry, or 0 if no slot's replicas have answered.
+pub fn read_timestamp_ms(topology: &Topology) -> u64 {
+    let (clocks, mut placements) = (STORAGE_CLOCKS.lock(), topology.slots.ranges().iter());
+    let offset =
+        placements.find_map(|(_, placement)| clocks.find_median_offset(placement.replicas));
+    offset.map_or(0, |offset| offset.compute_timestamp_ms(read_clocks()))
 }
 
 /// Reads the controllers' clocks at the start, in time for the first claim, and then while storage

@@ -26,7 +26,6 @@ fn changes_between_two_uploads_keep_their_times() {
     let flags = ["backup", &location, "--continuous", "--archive-interval", "1h"];
     let archiver = Archiver::spawn(&mut cluster, &flags, &[]);
     load_library(&mut client, 2);
-    // A change has the time at which it reached the archiver.
     sleep(Duration::from_secs(2));
     let time = capture_time();
     sleep(Duration::from_secs(1));
@@ -103,22 +102,54 @@ fn archiver_without_controllers_stores_the_keys_and_reports_the_rest() {
     assert_counters_equal(&mut client, "2");
 }
 
+/// Loads a library, and returns a time at which that version is current.
+fn load_library_and_capture_time(client: &mut ClusterClient, version: i64) -> String {
+    load_library(client, version);
+    sleep(Duration::from_millis(300));
+    let time = capture_time();
+    sleep(Duration::from_millis(300));
+    time
+}
+
+fn wait_for_library(client: &mut ClusterClient, version: i64) {
+    wait_until(&format!("library version {version}"), DEFAULT_TIMEOUT / 4, || {
+        client.call(["FCALL", "version", "1", "key"]).as_integer() == Some(version)
+    });
+}
+
 #[test]
-fn library_of_an_unknown_time_is_kept() {
+fn change_in_a_pause_of_the_archiver_keeps_its_time() {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
     let mut client = cluster.connect();
     let archiver = Archiver::start(&mut cluster, "1h");
     archiver.send_signal(Signal::STOP);
-    load_library(&mut client, 1);
-    sleep(Duration::from_millis(300));
-    let time = capture_time();
-    sleep(Duration::from_millis(300));
+    let time = load_library_and_capture_time(&mut client, 1);
     archiver.send_signal(Signal::CONT);
     archiver.stop(&mut cluster);
 
-    let restore = ["restore", &archiver.location, "--overwrite", "--time", &time];
-    let output = cluster.build_command(&restore).output().unwrap();
-    let stderr = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.success() && stderr.contains("may be missing"), "{stderr}");
-    assert_eq!(client.call(["FCALL", "version", "1", "key"]).as_integer(), Some(1));
+    load_library(&mut client, 2);
+    cluster.run_command(&["restore", &archiver.location, "--overwrite", "--time", &time]);
+    wait_for_library(&mut client, 1);
+}
+
+#[test]
+fn restore_fails_only_for_a_library_that_was_replaced_in_an_outage_of_the_archiver() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let mut client = cluster.connect();
+    Archiver::start(&mut cluster, "1h").stop(&mut cluster);
+    client.call_until_success(["SET", "key", "old"]);
+    let times = [1, 2].map(|version| load_library_and_capture_time(&mut client, version));
+    let archiver = Archiver::start(&mut cluster, "1h");
+    archiver.wait_for_time_ranges(&cluster, 2);
+    archiver.stop(&mut cluster);
+
+    load_library(&mut client, 3);
+    client.call_until_success(["SET", "key", "new"]);
+    let [first, second] =
+        times.each_ref().map(|time| ["restore", &archiver.location, "--overwrite", "--time", time]);
+    assert_fails_with(cluster.build_command(&first), "missed several changes of compute/functions");
+    assert_eq!(client.call_until_success(["GET", "key"]), "old".into());
+    wait_for_library(&mut client, 3);
+    cluster.run_command(&second);
+    wait_for_library(&mut client, 2);
 }
