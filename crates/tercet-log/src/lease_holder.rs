@@ -19,7 +19,7 @@ use crate::{
 
 /// How long after sending a granted renewal the holder may serve.
 pub const USABLE_LEASE_DURATION: Duration = LEASE_DURATION.saturating_sub(LEASE_DRIFT_MARGIN);
-const MAX_CLOCK_SKEW_MS: i64 = 1000;
+pub const MAX_CLOCK_SKEW_MS: i64 = 1000;
 const MAX_PENDING_RENEWALS: usize = 1024;
 
 /// Both clocks of a node, read together. The default precedes every real reading.
@@ -186,6 +186,11 @@ impl LeaseHolder {
 
     pub fn get_replicas(&self, id: LeaseId) -> Option<[NodeId; REPLICA_COUNT]> {
         Some(self.leases.get(&id)?.claim.replicas)
+    }
+
+    pub fn list_slots(&self, id: LeaseId) -> Vec<(SlotRange, Epoch)> {
+        let Some(lease) = self.leases.get(&id) else { return Vec::new() };
+        lease.ranges.iter().map(|&range| (range, lease.claim.epoch)).collect()
     }
 
     pub fn contains(&self, id: LeaseId) -> bool {

@@ -426,6 +426,15 @@ impl Execution {
             self.roll_back();
             return Err(error);
         }
+        if let (Some(locked), Some(offset)) = (&self.locked_slot, self.clock_offset)
+            && self.has_relative_deadline
+            && offset.is_behind(locked.log.get_clock_offset())
+        {
+            let message =
+                format!("The clock of slot {} jumped while the write set a TTL", locked.slot);
+            self.roll_back();
+            return Err(CommandError::UnknownOutcome(message.into()));
+        }
         Ok(self.log_changes())
     }
 

@@ -193,6 +193,14 @@ impl Appender {
         });
     }
 
+    pub fn collect_logs(&self, slots: &[(SlotRange, Epoch)]) -> Vec<Arc<SlotLog>> {
+        let state = &*self.state.lock();
+        let find_logs = |&(range, epoch): &(SlotRange, Epoch)| {
+            range.iter().filter_map(move |slot| state.find_log(slot, epoch).cloned())
+        };
+        slots.iter().flat_map(find_logs).collect()
+    }
+
     /// Ends these epochs on this node.
     pub fn fence(&self, slots: &[(SlotRange, Epoch)]) {
         for &(range, epoch) in slots {

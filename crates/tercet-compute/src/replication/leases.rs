@@ -13,17 +13,21 @@ use prometheus_client::metrics::counter::Counter;
 use tercet_log::lease_holder::{ClockOffset, ClockReading, LeaseHolder, LeaseId};
 use tercet_log::message::{Hello, LeaseGrant, LeaseRequest};
 use tercet_log::writer::Claim;
-use tercet_log::{Epoch, LEASE_RENEWAL_INTERVAL, NodeId, REPLICA_COUNT, SlotRange, Time};
-use tercet_net::{Connection, Receiver, Sender};
+use tercet_log::{
+    Epoch, LEASE_DURATION, LEASE_RENEWAL_INTERVAL, Lsn, NodeId, REPLICA_COUNT, SlotRange, Time,
+};
+use tercet_net::{Connection, Network, Receiver, Sender};
+use tercet_wire::ClusterVersion;
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::appender::Appender;
-use super::read_clocks;
 use super::storage_time::STORAGE_CLOCKS;
+use super::{SlotLog, read_clocks, read_time};
 use crate::config::ReadMode;
 
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(10);
+const GRANT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Resolves to time 0, at which nothing has expired.
 const UNKNOWN_CLOCK_OFFSET_MS: i64 = i64::MIN / 2;
 
@@ -143,6 +147,7 @@ impl SharedLease {
 pub(super) struct Leases {
     read_mode: ReadMode,
     appender: Arc<Appender>,
+    network: Network,
     /// Renewals are the node's sign of life, so they stop while its event loops are stuck.
     pub is_suspended: AtomicBool,
     pub grant_count: AtomicU64,
@@ -157,6 +162,8 @@ struct State {
     holder: LeaseHolder,
     leases: BTreeMap<LeaseId, Arc<SharedLease>>,
     links: BTreeMap<NodeId, Link>,
+    /// For a lease whose time has jumped ahead, each slot's last LSN that may have the earlier time.
+    misdated_lsns: BTreeMap<LeaseId, Vec<(Arc<SlotLog>, Lsn)>>,
 }
 
 #[derive(Default)]
@@ -167,6 +174,10 @@ struct Link {
     round_trip: Option<Duration>,
     /// When the first renewal after the last grant was sent.
     unanswered_time: Option<Time>,
+    /// When the last answered renewal was sent.
+    answered_time: Option<Time>,
+    /// When a grant last showed that the node's clock had jumped ahead.
+    clock_jump_time: Option<Time>,
 }
 
 impl Link {
@@ -176,10 +187,11 @@ impl Link {
 }
 
 impl Leases {
-    pub fn new(read_mode: ReadMode, appender: Arc<Appender>) -> Self {
+    pub fn new(read_mode: ReadMode, appender: Arc<Appender>, network: Network) -> Self {
         Self {
             read_mode,
             appender,
+            network,
             is_suspended: AtomicBool::new(false),
             grant_count: AtomicU64::new(0),
             wait_count: Counter::default(),
@@ -212,6 +224,35 @@ impl Leases {
             }
         }
         state.leases.retain(|&id, _| state.holder.contains(id));
+        state.misdated_lsns.retain(|&id, _| state.holder.contains(id));
+    }
+
+    /// Must precede each append connection to `node`. After a pause that stopped this node's clocks,
+    /// the replicas close the old ones unread. Ending the epoch keeps its records from being resent.
+    pub async fn withdraw_misdated_records(&self, node: NodeId) {
+        // A lease connection that fails must not prevent appends.
+        _ = timeout(2 * LEASE_DURATION, self.wait_for_clock_reading(node)).await;
+        let state = &mut *self.state.lock();
+        for (id, lsns) in mem::take(&mut state.misdated_lsns) {
+            if lsns.iter().any(|(log, lsn)| log.commit_lsn() < log.last_lsn().min(*lsn)) {
+                let slots = state.holder.list_slots(id);
+                tracing::warn!(?slots, "this node's clocks had stopped; ending the slots' epoch");
+                self.appender.fence(&slots);
+            }
+        }
+    }
+
+    async fn wait_for_clock_reading(&self, node: NodeId) {
+        let start_time = read_time();
+        self.state.lock().links.entry(node).or_default().trigger.notify_one();
+        // A jump counts only once another replica's grant shows it too.
+        let is_pending = |link: &Link| {
+            link.answered_time.is_some_and(|time| time < start_time)
+                || link.clock_jump_time.is_some_and(|time| read_time() < time + LEASE_DURATION)
+        };
+        while is_pending(&self.state.lock().links[&node]) {
+            sleep(GRANT_POLL_INTERVAL).await;
+        }
     }
 
     pub fn renew_now(&self) {
@@ -345,17 +386,35 @@ impl Leases {
         let outcome = state.holder.handle_grant(node, grant);
         self.appender.fence(&outcome.fenced_slots);
         if let Some(ClockReading { monotonic: send_time, .. }) = outcome.send_time {
-            STORAGE_CLOCKS.lock().record_clock(node, grant.wall_clock_ms, send_time, now.monotonic);
+            let has_jumped = STORAGE_CLOCKS.lock().record_clock(
+                node,
+                grant.wall_clock_ms,
+                send_time,
+                now.monotonic,
+            );
             let round_trip = now.monotonic.duration_since(send_time);
             let link = state.links.entry(node).or_default();
             (link.round_trip, link.unanswered_time) = (Some(round_trip), None);
+            link.answered_time = Some(send_time);
+            if has_jumped && self.network.get_cluster_version() >= ClusterVersion(5) {
+                link.clock_jump_time = Some(now.monotonic);
+                link.releases.get_or_insert_default().push(LeaseRequest::ClockJump);
+                link.trigger.notify_one();
+            }
         }
         for (id, renewal) in outcome.renewed_leases {
             let lease = &state.leases[&id];
             let find_offset = |replicas| STORAGE_CLOCKS.lock().find_median_offset(replicas);
             if let Some(offset) = state.holder.get_replicas(id).and_then(find_offset) {
+                let old_offset = lease.get_clock_offset();
                 lease.min_clock_offset_ms.store(offset.min_ms, Relaxed);
                 lease.max_clock_offset_ms.store(offset.max_ms, Relaxed);
+                if old_offset.max_ms != UNKNOWN_CLOCK_OFFSET_MS && old_offset.is_behind(offset) {
+                    let logs = self.appender.collect_logs(&state.holder.list_slots(id));
+                    // A command that is executing has yet to append its record.
+                    let lsns = logs.into_iter().map(|log| (log.clone(), log.last_lsn() + 1));
+                    state.misdated_lsns.insert(id, lsns.collect());
+                }
             }
             self.publish_renewal(lease, renewal);
             if renewal.monotonic > self.latest_lease.get_renewal_time() {

@@ -113,7 +113,7 @@ impl Replicator {
         append_runtimes[0].spawn(appender.clone().forward_records());
         tokio::spawn(appender.clone().run_timer());
         let lease_runtime = spawn_runtime("leases")?;
-        let leases = Leases::new(config.ownership.read_mode, appender.clone());
+        let leases = Leases::new(config.ownership.read_mode, appender.clone(), network.clone());
         let shared = Arc::new(Shared { network, node_id, incarnation, appender, leases });
         Ok((
             Arc::new(Self {
@@ -276,6 +276,9 @@ impl Shared {
             let next_attempt = Instant::now() + RECONNECT_INTERVAL;
             // Abandoning a slow handshake early would add to the load that makes it slow.
             if let Ok(connection) = self.network.connect(address, service).await {
+                if service == Service::Append {
+                    self.leases.withdraw_misdated_records(storage_node).await;
+                }
                 let hello = Hello {
                     compute_node: self.node_id,
                     incarnation: self.incarnation,

@@ -84,16 +84,25 @@ pub struct StorageClocks {
 }
 
 impl StorageClocks {
-    /// Records that `node` read `wall_clock_ms` between `send_time` and `now`.
-    pub fn record_clock(&mut self, node: NodeId, wall_clock_ms: u64, send_time: Time, now: Time) {
+    /// Records that `node` read `wall_clock_ms` between `send_time` and `now`. Returns whether its
+    /// clock has jumped ahead.
+    pub fn record_clock(
+        &mut self,
+        node: NodeId,
+        wall_clock_ms: u64,
+        send_time: Time,
+        now: Time,
+    ) -> bool {
         let new = ClockOffset::new(wall_clock_ms, send_time, now);
         let old = self.offsets.entry(node).or_insert(new);
+        let has_jumped = old.is_behind(new);
         // A slow round trip replaces a more precise offset only if it contradicts that.
         let is_slow = now.duration_since(send_time) >= LEASE_DURATION;
         let is_consistent = old.min_ms <= new.max_ms && new.min_ms <= old.max_ms;
         if !(is_slow && is_consistent && old.get_width_ms() < new.get_width_ms()) {
             *old = new;
         }
+        has_jumped
     }
 
     /// Whether two storage nodes' clocks may differ by more than expiry tolerates.

@@ -24,6 +24,9 @@ pub enum LeaseRequest {
         request_id: u64,
         slots: Vec<(SlotRange, Epoch)>,
     },
+    /// The replica's clock has jumped ahead of the sender's, as after a pause that stopped the latter.
+    /// Precedes the renewal that echoes that grant, and has no answer. From cluster version 5 on.
+    ClockJump,
 }
 
 /// Storage node to compute node, on the lease connection.

@@ -88,7 +88,9 @@ impl Replica {
             boot_count: self.mark.boot_count,
         };
         match request {
-            LeaseRequest::Hello(_) => return Err(ProtocolError::UnexpectedMessage),
+            LeaseRequest::Hello(_) | LeaseRequest::ClockJump => {
+                return Err(ProtocolError::UnexpectedMessage);
+            }
             LeaseRequest::Renew { request_id, slots, .. } => {
                 grant.request_id = *request_id;
                 self.renew_leases(holder, slots, now, &mut grant)?;

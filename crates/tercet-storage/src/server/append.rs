@@ -21,6 +21,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use super::silent_owners::{Admission, OwnerConnections};
 use super::throttle::{Backlog, Throttle};
 use super::{Server, copy, read_clock};
 use crate::StorageConfig;
@@ -45,13 +46,14 @@ pub(super) struct AppendState {
     batch_started: watch::Sender<()>,
     reply_queues: Mutex<HashMap<ConnectionId, Replies>>,
     throttle: Mutex<Throttle>,
+    pub connections: Mutex<OwnerConnections>,
 }
 
 impl AppendState {
     pub fn new(config: &StorageConfig) -> Self {
         let throttle = Throttle::new(config.memtable_size.as_u64()).into();
-        let (batch_requested, batch_started, reply_queues) = Default::default();
-        Self { batch_requested, batch_started, reply_queues, throttle }
+        let (batch_requested, batch_started, reply_queues, connections) = Default::default();
+        Self { batch_requested, batch_started, reply_queues, throttle, connections }
     }
 
     /// Must follow every input to the replica that can queue a write, reply or copy request.
@@ -148,13 +150,18 @@ pub(super) async fn serve_connection(
     reply_sender.try_send(ReplicaMessage::DiskFull(server.node.lock_replica().is_disk_full()))?;
     server.append.reply_queues.lock().insert(id, reply_sender);
     let (file_sender, file_messages) = mpsc::channel(MAX_QUEUED_FRAGMENTS);
+    let (admission_sender, mut admission) = watch::channel(Admission::Accept);
     let result = tokio::select! {
         biased;
         result = send_messages(connection.sender, replies) => result,
-        result = receive_messages(server, id, connection.receiver, file_sender) => result,
+        result = receive_messages(server, id, connection.receiver, file_sender, admission_sender) => result,
         result = write_record_files(server, id, file_messages) => result,
+        _ = admission.wait_for(|&admission| admission == Admission::Disconnect) => {
+            Err(anyhow::anyhow!("the owner was silent, and its clocks may have stopped"))
+        }
     };
     server.append.reply_queues.lock().remove(&id);
+    server.append.connections.lock().remove_append_connection(id);
     server.node.lock_replica().handle_disconnect(id);
     result
 }
@@ -164,10 +171,18 @@ async fn receive_messages(
     id: ConnectionId,
     mut receiver: Receiver,
     file_sender: mpsc::Sender<WriterMessage>,
+    admission_sender: watch::Sender<Admission>,
 ) -> anyhow::Result<()> {
     let mut assembler = FragmentAssembler::new(id);
+    let mut admission = admission_sender.subscribe();
     loop {
         let message = receiver.receive().await?;
+        if let WriterMessage::Hello(hello) = &message {
+            let connections = &mut server.append.connections.lock();
+            connections.add_append_connection(id, hello.incarnation, admission_sender.clone());
+        } else if *admission.borrow() != Admission::Accept {
+            admission.wait_for(|&admission| admission == Admission::Accept).await?;
+        }
         let byte_count = match &message {
             WriterMessage::Append { records, .. } => records.0.len(),
             WriterMessage::Fragment(fragment)

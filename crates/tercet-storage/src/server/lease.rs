@@ -9,6 +9,7 @@ use tercet_log::replica::{ConnectionId, ProtocolError};
 use tercet_net::{Connection, clock};
 use tokio::time::timeout;
 
+use super::silent_owners::{Admission, MIN_SILENCE_DURATION};
 use super::{Server, read_clock};
 
 pub(super) async fn serve_connection(
@@ -21,7 +22,9 @@ pub(super) async fn serve_connection(
     };
     server.node.open_lease_connection(&hello, id, read_clock())?;
     server.report_requested.notify_one();
-    let result = answer_requests(server, &hello, connection).await;
+    server.append.connections.lock().add_lease_connection(id, hello.incarnation);
+    let result = answer_requests(server, id, &hello, connection).await;
+    server.append.connections.lock().remove_lease_connection(id, hello.incarnation);
     // The kernel closes the sockets of a killed process, so this report starts the takeover.
     server.node.close_lease_connection(&hello, id);
     server.report_requested.notify_one();
@@ -30,11 +33,38 @@ pub(super) async fn serve_connection(
 
 async fn answer_requests(
     server: &Server,
+    id: ConnectionId,
     hello: &Hello,
     mut connection: Connection,
 ) -> anyhow::Result<()> {
+    let set_admission = |admission| {
+        server.append.connections.lock().set_admission(id, hello.incarnation, admission)
+    };
+    // `first_request_id` is that of the first renewal on this connection, or after the last silence.
+    let (mut is_silent, mut first_request_id, mut has_seen_clock) = (false, None, false);
     loop {
-        let request = connection.receive().await?;
+        let Ok(request) = timeout(MIN_SILENCE_DURATION, connection.receive()).await else {
+            if !is_silent {
+                set_admission(Admission::Hold);
+            }
+            (is_silent, first_request_id, has_seen_clock) = (true, None, false);
+            continue;
+        };
+        let request = request?;
+        match request {
+            LeaseRequest::ClockJump => {
+                set_admission(Admission::Disconnect);
+                continue;
+            }
+            LeaseRequest::Renew { request_id, last_grant_id, .. } if !has_seen_clock => {
+                is_silent = false;
+                has_seen_clock = last_grant_id >= *first_request_id.get_or_insert(request_id);
+                if has_seen_clock {
+                    set_admission(Admission::Accept);
+                }
+            }
+            _ => {}
+        }
         let wall_clock_ms = clock::read_wall_clock_ms();
         let grant =
             server.node.answer_lease_request(hello, &request, read_clock(), wall_clock_ms)?;

@@ -23,6 +23,7 @@ mod metrics;
 mod read;
 mod readiness;
 mod scrub;
+mod silent_owners;
 mod throttle;
 
 use std::collections::BTreeSet;

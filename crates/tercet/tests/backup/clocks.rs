@@ -157,9 +157,5 @@ fn restore_omits_a_later_write_of_an_owner_whose_clocks_had_stopped() {
     client.call_until_success(["SET", "key", "new"]);
     archiver.stop(&mut cluster);
     cluster.run_command(&["restore", &location, "--overwrite", "--time", &time]);
-    tercet_testkit::allow_known_failure(match client.call_until_success(["GET", "key"]).as_str() {
-        Some("old") => Ok(()),
-        Some("new") => Err("a write from 2 s after --time was restored".into()),
-        value => panic!("the restored value is {value:?}"),
-    });
+    assert_eq!(client.call_until_success(["GET", "key"]).as_str(), Some("old"));
 }

@@ -210,29 +210,37 @@ fn time_follows_the_clock_that_expiry_uses() {
 }
 
 #[test]
-fn ttl_from_a_stopped_clock_is_not_acknowledged() {
-    check_ttl_after_pause("SET @ value EX 3600");
+fn ttl_from_a_stopped_clock_is_withdrawn() {
+    check_ttl_after_pause("SET @ value EX 3600", &[Role::Compute]).unwrap();
 }
 
 /// The size of the value makes GETEX run on another thread.
 #[test]
-fn offloaded_ttl_from_a_stopped_clock_is_not_acknowledged() {
-    check_ttl_after_pause("GETEX @ EX 3600");
+fn offloaded_ttl_from_a_stopped_clock_is_withdrawn() {
+    check_ttl_after_pause("GETEX @ EX 3600", &[Role::Compute]).unwrap();
 }
 
-fn check_ttl_after_pause(command: &str) {
+#[test]
+fn ttl_from_a_stopped_zone_is_not_acknowledged() {
+    let outcome = check_ttl_after_pause("SET @ value EX 3600", &[Role::Storage, Role::Compute]);
+    tercet_testkit::allow_known_failure(outcome);
+}
+
+fn check_ttl_after_pause(command: &str, paused_roles: &[Role]) -> Result<(), String> {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
     let clock = ShiftedClock::create(&cluster.directory().join("clock"), 0);
-    let node = cluster.find_nodes(Role::Compute)[0];
-    clock.apply_to_node(cluster.node_mut(node));
-    restart_until_ready(&mut cluster, node);
+    let nodes = Vec::from_iter(paused_roles.iter().map(|&role| cluster.find_nodes(role)[0]));
+    for &node in &nodes {
+        clock.apply_to_node(cluster.node_mut(node));
+        restart_until_ready(&mut cluster, node);
+    }
     let mut client = cluster.connect();
     let keys = Vec::from_iter((0..8).map(|index| format!("session:{index}")));
     let mut connections = Vec::from_iter(keys.iter().map(|key| {
         client.call_until_success(["SETRANGE", key, "600000", "x"]);
         client.connect_to_owner(key).unwrap()
     }));
-    cluster.pause(node);
+    nodes.iter().for_each(|&node| cluster.pause(node));
     let pause_start = std::time::Instant::now();
     std::thread::sleep(Duration::from_secs(5));
     let min_deadline_ms = tercet_net::clock::read_wall_clock_ms() as i64 + HOUR_MS - 2000;
@@ -241,7 +249,7 @@ fn check_ttl_after_pause(command: &str) {
     }
     let offset_ms = 50 - pause_start.elapsed().as_millis() as i64;
     clock.set_offsets(offset_ms, offset_ms);
-    cluster.resume(node);
+    nodes.iter().for_each(|&node| cluster.resume(node));
     let mut outcome = Ok(());
     for (connection, key) in connections.iter_mut().zip(&keys) {
         let is_acknowledged = connection.receive().is_ok_and(|reply| reply.as_error().is_none());
@@ -251,5 +259,5 @@ fn check_ttl_after_pause(command: &str) {
             outcome = Err("an unacknowledged write took effect with a shorter TTL".to_owned());
         }
     }
-    tercet_testkit::allow_known_failure(outcome);
+    outcome
 }
