@@ -55,7 +55,8 @@ pub struct Connector {
 }
 
 fn parse_file<T>(path: &Path, parse: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {
-    let result = std::fs::read(path).map_err(Into::into).and_then(|contents| parse(&contents));
+    let result =
+        tercet_net::read_pem_file(path).map_err(Into::into).and_then(|contents| parse(&contents));
     result.with_context(|| format!("cannot use {}", path.display()))
 }
 

@@ -42,7 +42,7 @@ impl Credentials {
                 .with_root_certificates(load_authorities(&authority_path)?)
                 .with_client_auth_cert(
                     load_certificates(&certificate_path)?,
-                    PrivateKeyDer::from_pem_file(&key_path)?,
+                    PrivateKeyDer::from_pem_slice(&read_pem_file(&key_path)?)?,
                 )?)
         })?;
         let password = read_password_file(&password_path)?;
@@ -80,15 +80,27 @@ pub fn load_tls_acceptor(
         Ok(ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(verifier)
-            .with_single_cert(certificates, PrivateKeyDer::from_pem_file(key_path)?)?)
+            .with_single_cert(
+                certificates,
+                PrivateKeyDer::from_pem_slice(&read_pem_file(key_path)?)?,
+            )?)
     })?;
     Ok(Arc::new(config).into())
+}
+
+/// Puts each section on a new line. The parser skips one that follows a byte order mark, or that was
+/// appended to a file without a final newline.
+pub fn read_pem_file(path: &Path) -> io::Result<Vec<u8>> {
+    Ok(String::from_utf8_lossy(&fs::read(path)?)
+        .replace('\u{feff}', "")
+        .replace("----------BEGIN ", "-----\n-----BEGIN ")
+        .into_bytes())
 }
 
 fn load_certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
     name_file_in_error(path, || {
         let certificates: Vec<_> =
-            CertificateDer::pem_file_iter(path)?.collect::<Result<_, _>>()?;
+            CertificateDer::pem_slice_iter(&read_pem_file(path)?).collect::<Result<_, _>>()?;
         if certificates.is_empty() {
             return Err("the file holds no PEM certificate".into());
         }
@@ -159,6 +171,20 @@ pub fn run_create_credentials(args: CreateCredentialsArgs) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn loads_authority_appended_without_a_newline_or_with_a_byte_order_mark() {
+        let directory = tempfile::tempdir().unwrap();
+        let [old, new] = ["old", "new"].map(|name| {
+            create_credentials(&directory.path().join(name)).unwrap();
+            fs::read_to_string(directory.path().join(name).join(AUTHORITY_FILE)).unwrap()
+        });
+        let path = directory.path().join(AUTHORITY_FILE);
+        for (separator, expected) in [("", 2), ("\u{feff}", 2), ("\n\u{feff}", 2), ("\n# ", 1)] {
+            fs::write(&path, [old.trim_end(), &new].join(separator)).unwrap();
+            assert_eq!(load_authorities(&path).unwrap().len(), expected, "{separator:?}");
+        }
+    }
 
     #[test]
     fn password_excludes_byte_order_mark_and_surrounding_white_space() {

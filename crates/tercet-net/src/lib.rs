@@ -20,7 +20,7 @@ pub use config::{NetworkConfig, NodeConfig, parse_address};
 pub use connection::{Connection, Peer, Receiver, Sender};
 pub use credentials::{
     CreateCredentialsArgs, create_credentials, load_tls_acceptor, read_password_file,
-    run_create_credentials,
+    read_pem_file, run_create_credentials,
 };
 pub use dialer::connect_socket;
 pub use handshake::{Preamble, Service};
