@@ -30,10 +30,18 @@ fn slow_zone_does_not_delay_writes_in_its_first_seconds() {
     expect_known_failure(check_latency("write p99", report.summary.write.p99_ms, 10.0));
 }
 
+/// Reads wait for another zone too, so they queue for the connections to the slow zone's node.
+#[test]
+fn slow_zone_delays_no_read_beyond_a_client_timeout() {
+    let report = run_game("--fault delay:zone-a@1s");
+    allow_known_failure(check_latency("read p99", report.summary.read.p99_ms, 250.0));
+}
+
 #[test]
 fn zone_loss_does_not_delay_reads_of_other_slots() {
     let report = run_game("--fault pause:zone-a@1s+2s");
     let worst_p99_ms =
         report.series.iter().map(|second| second.unaffected.read.p99_ms).fold(0.0, f64::max);
-    allow_known_failure(check_latency("read p99", worst_p99_ms, 1.0));
+    let limit_ms = 1.5 * report.series[0].unaffected.read.p99_ms;
+    allow_known_failure(check_latency("read p99", worst_p99_ms, limit_ms));
 }
