@@ -11,6 +11,7 @@ use crate::script_store::Header;
 fn golden_compute() {
     Golden::default()
         .add_message::<(BusMessage, bool)>("bus message")
+        .add_message::<(BusMessage, bool, u64)>("bus message with the revision of the users")
         .add_message::<crate::forwarding::Request>("forwarded commands")
         .add_message::<bytes::Bytes>("forwarded replies")
         .add_message::<FeedRequest>("slots of a feed")

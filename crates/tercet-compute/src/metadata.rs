@@ -109,6 +109,8 @@ impl Metadata {
 pub(crate) struct MetadataCache {
     generation: crossbeam_utils::CachePadded<AtomicU64>,
     current: RwLock<Arc<Metadata>>,
+    /// That of `current`, once the connections that it forbids are closed.
+    users_revision: AtomicU64,
     /// The entries of a topology version that this node has yet to receive. The lock also orders
     /// refreshes, so that an older topology never replaces a newer one.
     early_entries: Mutex<Option<(u64, MetadataEntries)>>,
@@ -127,6 +129,7 @@ impl MetadataCache {
         let metadata = initial.apply_entries(&collect_entries(topology))?.unwrap_or(initial);
         Ok(Self {
             generation: AtomicU64::new(metadata.generation).into(),
+            users_revision: metadata.get_revision(MetadataKey::Users).unwrap_or(0).into(),
             current: RwLock::new(Arc::new(metadata)),
             early_entries: Mutex::default(),
         })
@@ -135,6 +138,10 @@ impl MetadataCache {
     #[inline]
     pub fn get_generation(&self) -> u64 {
         self.generation.load(Acquire)
+    }
+
+    pub fn get_users_revision(&self) -> u64 {
+        self.users_revision.load(Acquire)
     }
 
     pub fn get_current(&self) -> Arc<Metadata> {
@@ -168,6 +175,7 @@ impl MetadataCache {
             *self.current.write() = next.clone();
             self.generation.store(next.generation, Release);
             apply_change(&previous, &next);
+            self.users_revision.store(next.get_revision(MetadataKey::Users).unwrap_or(0), Release);
         }
         Ok(())
     }

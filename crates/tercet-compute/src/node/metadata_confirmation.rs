@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use rand::seq::IteratorRandom;
 use tercet_log::Time;
@@ -20,6 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Node;
 use crate::metadata::{MetadataEntries, UPDATE_TIMEOUT};
+use crate::pubsub::UserSource;
 use crate::replication::{ClockReading, read_clocks};
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -157,6 +159,16 @@ impl Node {
             connection.send(&Some(latest).filter(|(version, _)| *version > known_version)).await
         };
         _ = timeout(UPDATE_TIMEOUT, answer).await;
+    }
+}
+
+impl UserSource for Node {
+    fn get_users_revision(&self) -> u64 {
+        self.metadata.get_users_revision()
+    }
+
+    fn confirm_users(&self) -> BoxFuture<'_, bool> {
+        Box::pin(self.confirm_metadata(read_clocks()))
     }
 }
 

@@ -147,6 +147,7 @@ impl Node {
             acl_log: AclLog::default(),
         }));
         node.apply_memory_limit(node.metadata.get_current().settings.max_memory_bytes);
+        node.slots.subscriptions.user_check.set_source(node);
         Ok(node)
     }
 

@@ -84,7 +84,10 @@ impl Bus {
             PublishScope::Shard => {
                 let slot = hash_slot(channel);
                 let origin = (slot, self.subscriptions.get_served_epoch(slot));
-                if let dropped_count @ 1.. = self.feeds.enqueue_message(origin, channel, payload) {
+                let users_revision = self.subscriptions.user_check.get_revision();
+                if let dropped_count @ 1.. =
+                    self.feeds.enqueue_message(origin, channel, payload, users_revision)
+                {
                     self.dropped_message_count.fetch_add(dropped_count as u64, Relaxed);
                 }
                 return self.subscriptions.deliver_to_shard(origin, channel, payload);
@@ -170,8 +173,13 @@ impl Bus {
     }
 
     pub async fn run_receiver(&self, mut connection: Connection) {
-        while let Ok((message, must_relay)) = connection.receive().await {
-            self.handle_message(&message, must_relay);
+        let (user_check, mut confirmed_revision) = (&self.subscriptions.user_check, 0);
+        while let Ok((message, must_relay, users_revision)) = connection.receive().await {
+            if user_check.admit_message(users_revision, &mut confirmed_revision).await {
+                self.handle_message(&message, must_relay);
+            } else {
+                self.dropped_message_count.fetch_add(1, Relaxed);
+            }
         }
     }
 }
@@ -191,7 +199,10 @@ async fn send_messages(bus: &Bus, peer: &Peer, address: &str) -> std::io::Result
         bus.dropped_message_count.fetch_add(peer.take_messages().len() as u64, Relaxed);
     })?;
     loop {
-        peer.take_messages().iter().try_for_each(|message| connection.sender.enqueue(message))?;
+        for (message, must_relay) in peer.take_messages() {
+            let users_revision = bus.subscriptions.user_check.get_revision();
+            connection.sender.enqueue(&(message, must_relay, users_revision))?;
+        }
         connection.sender.flush().await?;
         tokio::select! {
             () = peer.has_messages.notified() => {}

@@ -33,6 +33,8 @@ pub(crate) struct ShardMessage {
     confirmed_number: u64,
     /// The slot's epoch on the sender, or 0 from an older release.
     epoch: Epoch,
+    /// See [`super::user_check`].
+    users_revision: u64,
 }
 
 #[derive(Default)]
@@ -52,6 +54,7 @@ impl Feeds {
         (slot, epoch): (Slot, Epoch),
         channel: &[u8],
         payload: &[u8],
+        users_revision: u64,
     ) -> usize {
         let feeds = self.0.read();
         if feeds.is_empty() {
@@ -64,6 +67,7 @@ impl Feeds {
             payload: Bytes::copy_from_slice(payload),
             confirmed_number: 0,
             epoch,
+            users_revision,
         };
         selected_feeds.filter(|feed| !feed.queue.try_push(copy_message(), message_bytes)).count()
     }
@@ -103,6 +107,7 @@ pub(crate) async fn receive_feed(
     let mut receive_messages = async || -> io::Result<()> {
         let mut connection = network.connect(&address, Service::ShardFeed).await?;
         request.mark_changed();
+        let mut confirmed_revision = 0;
         loop {
             tokio::select! {
                 Ok(()) = request.changed() => {
@@ -110,12 +115,12 @@ pub(crate) async fn receive_feed(
                     connection.sender.flush().await?;
                 }
                 message = connection.receiver.receive() => {
-                    let ShardMessage { channel, payload, confirmed_number, epoch } = message?;
-                    if confirmed_number == 0 {
-                        subscriptions.deliver_to_shard((hash_slot(&channel), epoch), &channel, &payload);
-                    } else {
+                    let ShardMessage { channel, payload, confirmed_number, epoch, users_revision } = message?;
+                    if confirmed_number != 0 {
                         let confirmations = &subscriptions.feed_confirmations;
                         confirmations.send_modify(|map| _ = map.insert(id, confirmed_number));
+                    } else if subscriptions.user_check.admit_message(users_revision, &mut confirmed_revision).await {
+                        subscriptions.deliver_to_shard((hash_slot(&channel), epoch), &channel, &payload);
                     }
                 }
             }

@@ -7,6 +7,7 @@ mod outbox;
 mod patterns;
 mod queue;
 mod routes;
+mod user_check;
 
 #[cfg(test)]
 pub(crate) use {bus::BusMessage, feeds::ShardMessage};
@@ -29,6 +30,8 @@ use self::move_policy::MovePolicy;
 pub(crate) use self::move_policy::may_subscribe_anywhere;
 pub(crate) use self::outbox::{Message, Outbox, Publication};
 use self::patterns::PatternIndex;
+use self::user_check::UserCheck;
+pub(crate) use self::user_check::UserSource;
 use crate::clients::Client;
 use crate::replica_endpoint::EndpointRole;
 
@@ -101,6 +104,7 @@ pub(crate) struct Subscriptions {
     delivered_epochs: SlotEpochs,
     /// Notified when a shard channel may have subscribers although its slot is not served here.
     pub has_foreign_channel: Notify,
+    pub user_check: UserCheck,
     /// Counts the subscriptions to such channels.
     pub last_subscription_number: AtomicU64,
     /// By node, the last of those numbers that its feed covers.

@@ -141,6 +141,32 @@ fn resumed_node_with_stopped_clocks_serves_no_revoked_user() {
 }
 
 #[test]
+fn resumed_node_delivers_later_messages_only_to_remaining_users() {
+    let cluster = Cluster::start();
+    let paused_node = cluster.find_nodes(Role::Compute)[2];
+    let mut administrator = Client::connect_to_first(&cluster);
+    let [mut deleted, mut remaining] = ["alice", "bob"].map(|name| {
+        administrator
+            .assert_replies(&format!("ACL SETUSER {name} on nopass allchannels +@all"), "+OK");
+        let mut client = Client::connect(&cluster.node(paused_node).address);
+        client.assert_replies(
+            &format!("AUTH {name} x\nSUBSCRIBE channel"),
+            "+OK | ['subscribe', 'channel', 1]",
+        );
+        client
+    });
+    // This opens the connection between the nodes.
+    administrator.call("PUBLISH channel first");
+    deleted.assert_received("['message', 'channel', 'first']");
+    cluster.pause(paused_node);
+    administrator.assert_replies("ACL DELUSER alice\nPUBLISH channel second", "1 | 0");
+    sleep(Duration::from_millis(100));
+    cluster.resume(paused_node);
+    remaining.assert_received("['message', 'channel', 'first'] | ['message', 'channel', 'second']");
+    deleted.assert_closed();
+}
+
+#[test]
 fn login_that_a_deposed_node_could_not_confirm_is_restricted_and_then_closed() {
     let fault = parse_fault("partition", "controller");
     let mut testbed = start_testbed(std::slice::from_ref(&fault));
