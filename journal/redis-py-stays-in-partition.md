@@ -3,7 +3,7 @@
 - **Found by** independent testing of clients (model-run).
 - **Symptom.** CLUSTERDOWN for the whole partition, although a new owner served after 2 s.
 - **Cause.** Its pipelines do not ask another node for the map after that error, and only node-redis got a MOVED to another zone instead.
-- **Fix.** redis-py gets it too.
+- **Fix.** redis-py gets it too, and so does GLIDE, which had the same fault.
 - **Cost.** With two zones lost, it gets connection errors or timeouts instead of CLUSTERDOWN.
 - **Not fixed** for clients without a library name, such as redis-rb 4. A node cannot tell a partition from the loss of two zones, and would send
   every such client, including those without timeouts, to a silent node.

@@ -12,6 +12,13 @@ const BATCH_LENGTH = 50;
 const [name, stopFile, port] = process.argv.slice(2);
 const addresses = [{ host: "127.0.0.1", port: Number(port) }];
 
+function connectNodeRedis() {
+  const rootNodes = addresses.map((socket) => ({ socket }));
+  return createCluster({ rootNodes })
+    .on("error", () => {})
+    .connect();
+}
+
 /** @type {Record<string, () => () => Promise<boolean>>} */
 const connectors = {
   // The fault is that concurrent commands are applied out of order.
@@ -52,12 +59,32 @@ const connectors = {
     };
   },
 
+  // The fault is an error for commands that were queued together, and now have different owners.
+  "ioredis-auto-pipelining"() {
+    const client = new Cluster(addresses, { enableAutoPipelining: true }).on("error", () => {});
+    const keys = ["order", ...Array.from({ length: BATCH_LENGTH }, (_, index) => `key${index}`)];
+    return async () => {
+      const requests = keys.map((key, index) => sleep(index % 10).then(() => client.incr(key)));
+      const results = await Promise.allSettled(requests);
+      return results.some((result) => "reason" in result && /allocation group/.test(result.reason));
+    };
+  },
+
+  // The fault is a MOVED error.
+  "node-redis-pipeline"() {
+    const connection = connectNodeRedis();
+    return async () => {
+      const pipeline = (await connection).multi().incr("order").incr("order");
+      return pipeline.execAsPipeline().then(
+        () => false,
+        (error) => error.message.startsWith("MOVED"),
+      );
+    };
+  },
+
   // The fault is an error. The client destroys a connection when one of its commands is redirected.
   "node-redis-blocking"() {
-    const rootNodes = addresses.map((socket) => ({ socket }));
-    const connection = createCluster({ rootNodes })
-      .on("error", () => {})
-      .connect();
+    const connection = connectNodeRedis();
     return async () => {
       const client = await connection;
       const pops = [0, 1, 2].map(() => client.blPop("{order}queue", 0.2));

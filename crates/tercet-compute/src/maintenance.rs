@@ -135,7 +135,12 @@ async fn close_connections_without_leases(node: &'static Node) {
         failed_check_count = if has_no_lease { failed_check_count + 1 } else { 0 };
         if failed_check_count == MAX_FAILED_LEASE_CHECKS {
             tracing::warn!("closing client connections, because no slot has a lease");
-            node.clients.collect_all().iter().for_each(|client| client.request_close());
+            // ioredis reloads its map on CLUSTERDOWN anyway.
+            let clients = node.clients.collect_all();
+            clients
+                .iter()
+                .filter(|client| !client.would_lose_watches())
+                .for_each(|client| client.request_close());
         }
     }
 }

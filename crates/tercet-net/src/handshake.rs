@@ -58,6 +58,8 @@ pub struct Preamble {
     pub address: String,
     /// 0 if the caller does not know its cluster yet.
     pub cluster_id: u64,
+    /// What the caller has dialled. A stale name can resolve to another node. Empty from an older release.
+    pub target_address: String,
 }
 
 impl Preamble {

@@ -168,6 +168,7 @@ impl Network {
             zone: self.zone.to_string(),
             address: self.address.to_string(),
             cluster_id: self.get_cluster_id(),
+            target_address: address.to_owned(),
         };
         let handshake = async {
             let mut stream = self.dialer.open_stream(address).await?;

@@ -93,6 +93,7 @@ async fn rejects_oversized_frame_before_reading_it() {
         zone: "a".into(),
         address: String::new(),
         cluster_id: 0,
+        target_address: String::new(),
     };
     stream.write_all(&[preamble.encode(), vec![0xff; 4]].concat()).await.unwrap();
     let error = listener.accept().await.1.receive::<()>().await.unwrap_err();

@@ -384,6 +384,7 @@ mod tests {
             zone: "a".into(),
             address: "caller".into(),
             cluster_id: 0,
+            target_address: String::new(),
         }
         .encode();
         caller.write_all(&preamble).unwrap();

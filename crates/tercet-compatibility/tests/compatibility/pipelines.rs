@@ -159,6 +159,27 @@ fn multi_slot_pipelines_of_ioredis_5_get_no_error_in_a_drain() {
     allow_known_failure(is_successful.then_some(()).ok_or("ioredis 5 returned MOVED".into()));
 }
 
+fn move_slot_repeatedly(cluster: &Cluster) {
+    let address = &cluster.node(cluster.find_owner("order")).address;
+    for flag in ["--no-wait", "--cancel", "--no-wait"] {
+        let old_owner = cluster.find_owner("order");
+        cluster.run_command(&["drain", address, flag]);
+        wait_until("the slot moves", DEFAULT_TIMEOUT, || cluster.find_owner("order") != old_owner);
+    }
+}
+
+#[test]
+fn auto_pipelining_of_ioredis_gets_no_error_in_moves() {
+    let is_successful = !has_faulty_batches("ioredis-auto-pipelining", move_slot_repeatedly);
+    allow_known_failure(is_successful.then_some(()).ok_or("ioredis rejected a pipeline".into()));
+}
+
+#[test]
+fn node_redis_pipelines_get_no_redirect_in_consecutive_moves() {
+    let is_successful = !has_faulty_batches("node-redis-pipeline", move_slot_repeatedly);
+    allow_known_failure(is_successful.then_some(()).ok_or("node-redis returned MOVED".into()));
+}
+
 #[test]
 fn node_redis_with_blocking_commands_gets_no_error_in_a_drain() {
     let is_successful = !has_faulty_batches("node-redis-blocking", |cluster| {

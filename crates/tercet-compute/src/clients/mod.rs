@@ -104,6 +104,7 @@ pub(crate) struct ClientActivity {
     pub reclaimable_bytes: Counter,
     pub has_overcommit_permit: AtomicBool,
     pub awaits_memory: AtomicBool,
+    pub has_watches: AtomicBool,
 }
 
 /// Encoded push messages that the connection's task has not taken yet.
@@ -227,6 +228,11 @@ impl Client {
 
     pub fn is_ioredis(&self) -> bool {
         self.details.lock().get_library() == "ioredis"
+    }
+
+    /// Whether closing the connection would make its client send a watched transaction without WATCH.
+    pub fn would_lose_watches(&self) -> bool {
+        self.activity.has_watches.load(Relaxed) && self.is_ioredis()
     }
 
     pub fn find_last_command(&self) -> Option<&'static CommandSpec> {

@@ -127,10 +127,14 @@ pub(crate) fn queue_command(state: &mut SessionState, command: OwnedCommand) -> 
 impl SessionState {
     /// Whether a command for `slot` is queued although the slot refuses requests. EXEC then replies
     /// null: a client that repeats a refused transaction by itself does not repeat its WATCH.
+    /// Without one, go-redis gets the refusal for EXEC, since it would repeat only the refused commands.
     pub fn defers_refusal(&self, spec: &CommandSpec, slot: Slot) -> bool {
         self.transaction.is_some()
             && !matches!(spec.handler, Handler::Server(ServerCommand::Watch))
-            && self.watches.as_ref().is_some_and(|watches| watches.contains_slot(slot))
+            && match &self.watches {
+                Some(watches) => watches.contains_slot(slot),
+                None => self.client.details.lock().get_library() == "go-redis",
+            }
     }
 }
 

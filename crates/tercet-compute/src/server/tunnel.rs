@@ -30,6 +30,10 @@ pub(crate) async fn accept_peers(
     for (index, event_loop) in event_loops.handles().iter().enumerate().cycle() {
         let (preamble, connection) = listener.accept().await;
         match preamble.service {
+            // The caller resolves the name again. A tunnel's commands reach their owner from any node.
+            service
+                if service != Service::Forward
+                    && is_other_target(node, &preamble.target_address) => {}
             Service::Bus => _ = tokio::spawn(node.bus.run_receiver(connection)),
             Service::ShardFeed => _ = tokio::spawn(node.bus.feeds.run_sender(connection)),
             Service::FunctionBarrier => _ = tokio::spawn(node.serve_function_barrier(connection)),
@@ -44,6 +48,15 @@ pub(crate) async fn accept_peers(
             _ => {}
         }
     }
+}
+
+fn is_other_target(node: &Node, target_address: &str) -> bool {
+    let topology = node.controller.get_topology();
+    let own_entry = topology.compute_nodes.get(&node.ownership.node_id);
+    !target_address.is_empty()
+        && own_entry.is_some_and(|own| {
+            own.incarnation == node.ownership.incarnation && own.bus_address != target_address
+        })
 }
 
 async fn serve_tunnel(worker: &'static Worker, mut connection: Connection) {

@@ -199,6 +199,7 @@ impl Batch {
             _ => spec.get_slot(arguments).or_else(|_| state.admit_cross_slot_command(spec))?,
         };
         if let Some(slot) = slot
+            && state.refusals.is_active()
             && !state.defers_refusal(spec, slot)
         {
             state.refusals.check_slot(slot)?;

@@ -28,6 +28,7 @@ mod state;
 
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 
 use quanta::Instant;
@@ -212,6 +213,9 @@ impl Session {
             self.execute_buffered_input(received, now);
         }
         self.report_executed_retry();
+        if let Some(state) = &self.state {
+            self.client.activity.has_watches.store(state.watches.is_some(), Relaxed);
+        }
         if self.can_take_messages() {
             self.replies.append_buffer(self.client.take_messages());
         }

@@ -140,8 +140,10 @@ impl SessionState {
 
     /// After CLUSTERDOWN, these do not ask another node for the map, and would stay in a partitioned zone.
     fn make_quorum_error(&self, slot: Slot) -> CommandError {
-        let needs_redirect =
-            matches!(self.client.details.lock().get_library(), "node-redis" | "redis-py");
+        let needs_redirect = match self.client.details.lock().get_library() {
+            "node-redis" | "redis-py" => true,
+            library => library.starts_with("Glide"),
+        };
         let redirect = needs_redirect.then(|| find_fallback_redirect(self.node, slot)).flatten();
         redirect.unwrap_or(CommandError::ClusterDown { slot })
     }

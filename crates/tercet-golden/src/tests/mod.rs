@@ -13,8 +13,13 @@ use crate::Golden;
 
 #[test]
 fn golden_handshake() {
-    let preamble =
-        Preamble { service: Service::Raft, zone: "a".into(), address: "b:1".into(), cluster_id: 7 };
+    let preamble = Preamble {
+        service: Service::Raft,
+        zone: "a".into(),
+        address: "b:1".into(),
+        cluster_id: 7,
+        target_address: "c:2".into(),
+    };
     let mut bytes = preamble.encode();
     // The versions change with a release.
     bytes[4..6].fill(0);

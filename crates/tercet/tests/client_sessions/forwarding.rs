@@ -243,3 +243,13 @@ fn ioredis_pipelines_that_ignore_a_redirect_stay_forwarded() {
         error_time.is_some_and(|time| time.elapsed() > Duration::from_secs(3))
     });
 }
+
+#[test]
+fn jedis_pipeline_is_forwarded_just_after_a_redirected_command() {
+    let cluster = Cluster::start();
+    let mut client = connect_as_jedis(&cluster);
+    client.assert_replies("INCR b", "-MOVED...");
+    let reply = client.call("INCR b\nINCR b");
+    let redirect = reply.as_error().filter(|error| error.starts_with("MOVED"));
+    tercet_testkit::allow_known_failure(redirect.map_or(Ok(()), |error| Err(error.into())));
+}

@@ -80,3 +80,31 @@ fn subscriber_that_does_not_read_is_disconnected() {
     let mut receiver_counts = (0..100).map(|_| publisher.0.call(["PUBLISH", "c", &payload]));
     assert!(receiver_counts.any(|count| count.as_integer() == Some(0)));
 }
+
+#[test]
+fn bus_port_closes_a_connection_that_is_meant_for_another_node() {
+    use std::io::{Read, Write};
+    let cluster = Cluster::start();
+    let [address, other_address] = ["a", "b"]
+        .map(|key| cluster.node(cluster.find_owner(key)).get_flag("--bus-listen").unwrap());
+    // A real preamble has the cluster's ID. The listener takes the place of the other node.
+    cluster.kill(cluster.find_owner("b"));
+    let listener = tercet_testkit::wait_for_value(
+        "the bus port is free",
+        tercet_testkit::DEFAULT_TIMEOUT,
+        || std::net::TcpListener::bind(other_address).ok(),
+    );
+    listener.set_nonblocking(true).unwrap();
+    let mut publisher = Client::connect_to_owner(&cluster, "a");
+    let (mut caller, _) =
+        tercet_testkit::wait_for_value("a node connects", tercet_testkit::DEFAULT_TIMEOUT, || {
+            publisher.call("PUBLISH c 1");
+            listener.accept().ok()
+        });
+    let mut preamble = [0; 1024];
+    let length = caller.read(&mut preamble).unwrap();
+    let mut stream = std::net::TcpStream::connect(address).unwrap();
+    stream.set_read_timeout(Some(std::time::Duration::from_secs(15))).unwrap();
+    stream.write_all(&preamble[..length]).unwrap();
+    stream.read_to_end(&mut Vec::new()).expect("the connection is still open");
+}

@@ -130,9 +130,11 @@ fn node_redis_is_sent_to_another_zone_by_a_node_without_leases_and_controllers()
 #[test]
 fn redis_py_is_sent_to_another_zone_by_a_node_without_leases_and_controllers() {
     let cluster = Cluster::start();
-    connect_to_isolated_owner(&cluster)
-        .set_library("redis-py", "8")
-        .wait_for_reply("SET k v", "MOVED");
+    let mut client = connect_to_isolated_owner(&cluster);
+    for library in ["redis-py", "GlidePy"] {
+        client = client.set_library(library, "1");
+        client.wait_for_reply("SET k v", "MOVED");
+    }
 }
 
 #[test]
@@ -193,4 +195,35 @@ fn node_without_storage_still_gets_messages() {
         publisher.call("PUBLISH c 1");
         subscriber.receive().is_ok_and(|push| format!("{push:?}").contains("message"))
     });
+}
+
+#[test]
+fn watch_of_ioredis_survives_a_storage_outage() {
+    let cluster = crate::support::start_single_node();
+    let [mut client, mut other] =
+        [(); 2].map(|()| Client::connect_to_first(&cluster).set_library("ioredis", "6.2.0"));
+    client.wait_for_reply("WATCH k", "+OK");
+    cluster.find_nodes(Role::Storage)[..2].iter().for_each(|&index| cluster.pause(index));
+    other.assert_closed();
+    crate::uncommitted_writes::resume_storage(&cluster);
+    cluster.connect().call_until_success(["SET", "k", "new"]);
+    client.assert_replies("MULTI\nSET k 1\nEXEC", "+OK | +QUEUED | null");
+}
+
+#[test]
+fn node_without_controllers_stops_redirecting_to_a_crashed_node() {
+    let fault = parse_fault("partition", "controller");
+    let mut testbed = start_testbed(std::slice::from_ref(&fault));
+    let targets = fault.resolve_targets(&testbed).unwrap();
+    let [mut client, mut observer] =
+        [KEY, "c"].map(|key| Client::connect_to_owner(&testbed.cluster, key));
+    let failed_node = testbed.cluster.find_owner("a");
+    testbed.inject_fault(fault.kind, &targets).unwrap();
+    testbed.cluster.kill(failed_node);
+    observer.wait_for_reply("CLUSTER NODES", "master,fail");
+    std::thread::sleep(Duration::from_secs(3));
+    let reply = client.call("GET a");
+    let failed_address = &testbed.cluster.node(failed_node).address;
+    let redirect = reply.as_error().filter(|error| error.ends_with(failed_address));
+    tercet_testkit::allow_known_failure(redirect.map_or(Ok(()), |error| Err(error.into())));
 }

@@ -89,3 +89,19 @@ fn watch_fails_if_its_slot_moves_away_and_returns() {
     client.wait_for_reply("GET k", "\"2\"");
     client.assert_replies("MULTI\nSET k 3\nEXEC", "+OK | +QUEUED | null");
 }
+
+/// It sends the commands that got MOVED again, as a transaction of their own.
+#[test]
+fn go_redis_gets_one_redirect_for_a_whole_transaction() {
+    let cluster = tercet_testkit::Cluster::start();
+    let mut client =
+        Client::connect_to_owner(&cluster, "a").set_library("go-redis(,go1.22)", "9.7.0");
+    client.assert_replies("MULTI\nINCR a", "+OK | +QUEUED");
+    crate::support::drain_owner(&cluster, "a");
+    client.assert_replies("INCR a\nEXEC", "+QUEUED | -MOVED...");
+    client.assert_replies(
+        "INCR a\nMULTI\nINCR a\nPUBLISH c 1\nEXEC",
+        "-MOVED... | +OK | +QUEUED | +QUEUED | -MOVED...",
+    );
+    Client::connect_to_owner(&cluster, "a").assert_replies("EXISTS a", "0");
+}
