@@ -25,6 +25,8 @@ use crate::snapshot::{Snapshot, SnapshotBuilder};
 
 /// A call blocks the target, so a snapshot is written in calls of about this size.
 const CALL_BYTES: usize = 1 << 20;
+/// A call with more can block the target until it fails over, so the slot is copied instead.
+const MAX_RECORD_EFFECT_COUNT: usize = 500_000;
 const FLUSH_BYTES: usize = 4 << 20;
 const MAX_CONCURRENT_FETCHES: usize = 32;
 
@@ -44,6 +46,13 @@ struct SlotState {
 impl SlotState {
     fn new(marker: Marker) -> Self {
         Self { marker: Some(marker), ..Self::default() }
+    }
+
+    fn has_oversized_payload(&self) -> bool {
+        self.records.iter().chain(&self.fetched_keys).any(|(_, effects)| {
+            effects.len() > MAX_RECORD_EFFECT_COUNT
+                && decode_effects(effects).nth(MAX_RECORD_EFFECT_COUNT).is_some()
+        })
     }
 
     /// Returns the LSN that the next call reaches, unless a fetched key is ahead of the records.
@@ -250,6 +259,13 @@ impl Writer {
     /// Leaves the records of a slot unwritten if one of its keys was fetched at a later LSN.
     async fn write_records(&self, mut slots: BTreeSet<Slot>) -> Result<()> {
         while !slots.is_empty() {
+            for &slot in &slots {
+                if self.lock_slot(slot).has_oversized_payload() {
+                    self.set_markers([(slot, None)].into_iter()).await?;
+                    // This discards the round's further records, and prevents a cut-over.
+                    *self.lock_slot(slot) = SlotState::default();
+                }
+            }
             let calls = slots.iter().filter_map(|&slot| self.encode_records(slot).transpose());
             let missing_keys = self.execute_calls(calls.collect::<Result<_>>()?).await?;
             let fetches: Vec<_> =

@@ -190,3 +190,22 @@ fn missing_keys_are_fetched_while_a_storage_node_is_silent() {
     client.call_until_success(["EVAL", script, "1", "a", "EXPIRE", "9000"]);
     wait_for_reply(&mut target, "GET {a}3000", "1".into());
 }
+
+#[test]
+fn renamed_large_set_is_written_in_several_calls() {
+    let (mut cluster, mut client, server, mut target) = start_both_sides(&[]);
+    let script = "for index = 1, 600000 do redis.call('SADD', KEYS[1], 'member' .. index) end";
+    client.call_until_success(["EVAL", script, "1", "{a}old"]);
+    let exporter = start_export(&mut cluster, &server);
+    call_all(&mut target, &["CONFIG RESETSTAT"]);
+    call_all(&mut client, &["RENAME {a}old {a}new", "SADD {a}new last"]);
+    wait_for_reply(&mut target, "SCARD {a}new", 600_001.into());
+    let statistics = target.call_until_success(["INFO", "commandstats"]);
+    let counts = statistics.as_str().unwrap().lines().filter_map(|line| {
+        line.strip_prefix("cmdstat_eval")?.split(['=', ',']).nth(1)?.parse::<usize>().ok()
+    });
+    let call_count: usize = counts.sum();
+    assert!(call_count > 8, "{call_count} calls");
+    exporter.cut_over_with_retries();
+    cluster.run_command(&["export", "--verify", "--target", &server.address()]);
+}
