@@ -250,11 +250,15 @@ impl Backup {
     }
 
     /// Returns each increment with the times that it can restore, if any: those after every
-    /// snapshot so far, up to its start.
+    /// snapshot and every disputed time so far, up to its start.
     fn iter_time_ranges(&self) -> impl Iterator<Item = (usize, RangeInclusive<u64>)> + use<'_> {
-        let mut first_ms = 0;
+        let (mut first_ms, mut was_disputed) = (0, false);
         self.manifests.iter().enumerate().filter_map(move |(increment, manifest)| {
-            if manifest.has_snapshots {
+            let follows_dispute = std::mem::replace(&mut was_disputed, manifest.is_time_disputed);
+            if manifest.is_time_disputed {
+                return None;
+            }
+            if manifest.has_snapshots || follows_dispute {
                 first_ms = manifest.end_ms.max(first_ms);
             }
             let range = first_ms..=manifest.start_ms;

@@ -136,6 +136,9 @@ pub struct Manifest {
     /// `None` in format 1.
     #[serde(skip)]
     pub extension: Option<Extension>,
+    /// Its times, and those of its records, may be one zone's wrong ones. If so, a byte 1 follows the extension.
+    #[serde(skip)]
+    pub is_time_disputed: bool,
 }
 
 pub type Metadata = BTreeMap<String, Bytes>;
@@ -236,7 +239,9 @@ impl Manifest {
     pub fn encode(&self) -> Result<Vec<u8>> {
         Ok(match &self.extension {
             Some(extension) => {
-                add_header(FORMAT_VERSION, &postcard::to_stdvec(&(self, extension))?)
+                let mut body = postcard::to_stdvec(&(self, extension))?;
+                body.extend(self.is_time_disputed.then_some(1));
+                add_header(FORMAT_VERSION, &body)
             }
             None => add_header(1, &postcard::to_stdvec(self)?),
         })
@@ -245,8 +250,9 @@ impl Manifest {
     pub fn decode(input: &[u8]) -> Result<Self> {
         let (version, body) = split_header(input)?;
         let (manifest, rest) = postcard::take_from_bytes(body)?;
-        let extension = (version > 1).then(|| postcard::from_bytes(rest)).transpose()?;
-        Ok(Self { extension, ..manifest })
+        let (extension, rest) =
+            (version > 1).then(|| postcard::take_from_bytes(rest)).transpose()?.unzip();
+        Ok(Self { extension, is_time_disputed: matches!(rest, Some([1, ..])), ..manifest })
     }
 
     pub fn get_tail_frames(&self) -> &[Frame] {

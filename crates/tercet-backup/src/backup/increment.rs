@@ -143,7 +143,8 @@ impl BackupWriter {
     async fn copy_increment(&mut self, is_last: bool) -> Result<IncrementSummary> {
         let is_format_2 = self.is_format_2();
         let source = Source { reads_tails: is_format_2, ..self.source.clone() };
-        let start_ms = *source.read_clock().await?.start();
+        let (start_times, is_start_disputed) = source.read_checked_clock().await?;
+        let start_ms = *start_times.start();
         let create_writer = || ObjectWriter::new(self.destination.clone());
         let confirm = async {
             let duration = if is_last { CONTROLLER_TIMEOUT } else { CONFIRMATION_TIMEOUT };
@@ -157,7 +158,7 @@ impl BackupWriter {
             tail_writer.add_item(item).await?;
         }
         let tail_frames = tail_writer.finish().await?;
-        let end_times = source.read_clock().await?;
+        let (end_times, is_end_disputed) = source.read_checked_clock().await?;
 
         // Nothing below waits, so a cancellation cannot lose the changes.
         let (metadata, mut extension) =
@@ -176,7 +177,13 @@ impl BackupWriter {
             metadata: if is_format_2 { Default::default() } else { metadata.clone() },
             frames: round.outputs.concat(),
             extension: is_format_2.then_some(extension),
+            is_time_disputed: is_start_disputed || is_end_disputed,
         };
+        if manifest.is_time_disputed {
+            tracing::warn!(
+                "the clocks of the two remaining zones disagree, so --time cannot restore this moment"
+            );
+        }
         let has_gap = manifest.has_snapshots && self.destination.increment > 0;
         if has_gap {
             tracing::warn!("log records expired before they were archived; the backup has a gap");
@@ -190,7 +197,7 @@ impl BackupWriter {
             start_ms,
             clock_uncertainty,
             stored_bytes,
-            has_gap,
+            has_gap: has_gap || manifest.is_time_disputed && self.destination.increment > 0,
             is_metadata_confirmed,
         };
         self.pending_manifest = Some((encoded.into(), summary));

@@ -177,6 +177,10 @@ async fn archive_continuously(
             Ok(backups) => join_all(backups.into_iter().map(continue_backup)).await,
             Err(error) => vec![Err(error)],
         };
+        // The latest backup comes first.
+        if results.first().is_some_and(Result::is_err) {
+            progress.record_gap();
+        }
         for error in results.into_iter().filter_map(Result::err) {
             tracing::warn!("the times since the previous backup cannot be restored: {error:#}");
         }

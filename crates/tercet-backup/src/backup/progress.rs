@@ -32,11 +32,18 @@ impl Progress {
         });
     }
 
+    pub fn record_gap(&self) {
+        self.status.send_modify(|status| status.gap_count += 1);
+    }
+
     /// A failure is only logged, since the backup itself is intact.
     pub async fn publish(&self) {
         let swap = async || -> Result<()> {
             let controller = &self.source.controller;
             let (topology, status) = (controller.get_topology(), *self.status.borrow());
+            if status.restorable_time_ms == 0 {
+                return Ok(());
+            }
             // A time in the future came from a wrong clock, and would hide a dead command.
             if let Some(old) = BackupStatus::read(&topology)
                 && old.restorable_time_ms >= status.restorable_time_ms

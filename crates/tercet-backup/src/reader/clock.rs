@@ -1,6 +1,6 @@
 //! The cluster's time, which records carry: that of the storage nodes' median clock.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tercet_cluster::{LOG_PROBE_VERSION, Topology};
 use tercet_controller_client::read_controller_clocks;
-use tercet_log::lease_holder::{ClockReading, ControllerClocks};
+use tercet_log::lease_holder::{ClockOffset, ClockReading, ControllerClocks, MAX_CLOCK_SKEW_MS};
 use tercet_log::message::{ReadItem, ReadOperation};
 use tercet_log::{NodeId, QUORUM_SIZE, Time};
 use tercet_net::clock::{read_monotonic_ns, read_wall_clock_ms};
@@ -25,12 +25,17 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 impl Source {
     /// Bounds the cluster's time at the return. Before cluster version 5 it is this machine's time.
     pub async fn read_clock(&self) -> Result<RangeInclusive<u64>> {
+        Ok(self.read_checked_clock().await?.0)
+    }
+
+    /// Also returns whether the time is disputed: two zones disagree, and no majority decides.
+    pub async fn read_checked_clock(&self) -> Result<(RangeInclusive<u64>, bool)> {
         let start = Instant::now();
         loop {
             let topology = self.controller.get_topology();
             if topology.get_cluster_version() < LOG_PROBE_VERSION {
                 let time_ms = read_wall_clock_ms();
-                return Ok(time_ms..=time_ms);
+                return Ok((time_ms..=time_ms, false));
             }
             if let Some(times) = self.read_median_clock(&topology).await {
                 return Ok(times);
@@ -44,7 +49,7 @@ impl Source {
         }
     }
 
-    async fn read_median_clock(&self, topology: &Topology) -> Option<RangeInclusive<u64>> {
+    async fn read_median_clock(&self, topology: &Topology) -> Option<(RangeInclusive<u64>, bool)> {
         let start = Instant::now();
         let read =
             async |node| (node, timeout(PROBE_TIMEOUT, self.read_node_clock(topology, node)).await);
@@ -52,39 +57,49 @@ impl Source {
         let mut up_count = nodes.clone().filter(|(_, node)| !node.is_down).count();
         let mut reads: FuturesUnordered<_> = nodes.map(|(&id, _)| read(id)).collect();
         // Each is a range of the clock's value at `start`.
-        let (mut clocks, mut zones) = (Vec::new(), BTreeSet::new());
+        let (mut clocks, mut zones) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         while let Some((node, result)) = reads.next().await {
             let node = &topology.storage_nodes[&node];
             up_count -= usize::from(!node.is_down);
             if let Ok(Ok(time_ms)) = result {
-                zones.insert(&node.zone);
-                clocks.push(time_ms.saturating_sub(start.elapsed().as_millis() as u64)..=time_ms);
+                let clock = time_ms.saturating_sub(start.elapsed().as_millis() as u64)..=time_ms;
+                zones.entry(&node.zone).or_default().push(clock.clone());
+                clocks.push(clock);
             }
-            if zones.len() >= QUORUM_SIZE && (up_count == 0 || do_agree(&clocks)) {
+            if zones.len() >= QUORUM_SIZE && (up_count == 0 || do_agree(&clocks, MAX_DIFFERENCE_MS))
+            {
                 break;
             }
         }
+        // A zone has one vote, however many nodes it has.
+        let clocks = Vec::from_iter(zones.into_values().map(|mut clocks| {
+            clocks.sort_unstable_by_key(|clock| *clock.start());
+            clocks.swap_remove(clocks.len() / 2)
+        }));
         let is_tied = find_median(clocks.clone(), 0) != find_median(clocks.clone(), u64::MAX);
-        let local_ms = if is_tied {
-            self.read_corrected_clock_ms(topology).await
-        } else {
-            read_wall_clock_ms()
+        let offset = if is_tied { self.read_controller_offset(topology).await } else { None };
+        let now = ClockReading {
+            monotonic: Time(read_monotonic_ns()),
+            wall_clock_ms: read_wall_clock_ms(),
         };
+        let local_ms = offset.map_or(now.wall_clock_ms, |offset| offset.clamp_wall_clock_ms(now));
+        let is_disputed = is_tied
+            && !do_agree(&clocks, MAX_CLOCK_SKEW_MS as u64)
+            && offset.is_none_or(|offset| offset.max_ms - offset.min_ms > MAX_CLOCK_SKEW_MS);
         let elapsed_ms = start.elapsed().as_millis() as u64;
         let median = find_median(clocks, local_ms.saturating_sub(elapsed_ms))?;
-        Some(median.start() + elapsed_ms..=median.end() + elapsed_ms)
+        Some((median.start() + elapsed_ms..=median.end() + elapsed_ms, is_disputed))
     }
 
-    /// This machine's time, limited to the bounds of the controllers' median.
-    async fn read_corrected_clock_ms(&self, topology: &Topology) -> u64 {
+    /// Bounds the controllers' median.
+    async fn read_controller_offset(&self, topology: &Topology) -> Option<ClockOffset> {
         let mut clocks = ControllerClocks::default();
         let answers = read_controller_clocks(&self.network, topology).join_all().await;
-        let (monotonic, wall_clock_ms) = (Time(read_monotonic_ns()), read_wall_clock_ms());
+        let monotonic = Time(read_monotonic_ns());
         for (zone, offset) in answers.into_iter().flatten() {
             clocks.record_clock(zone, offset, monotonic);
         }
-        let now = ClockReading { monotonic, wall_clock_ms };
-        clocks.find_median_offset().map_or(wall_clock_ms, |offset| offset.clamp_wall_clock_ms(now))
+        clocks.find_median_offset()
     }
 
     async fn read_node_clock(&self, topology: &Topology, node: NodeId) -> Result<u64> {
@@ -96,8 +111,8 @@ impl Source {
     }
 }
 
-fn do_agree(clocks: &[RangeInclusive<u64>]) -> bool {
-    clocks.iter().all(|a| clocks.iter().all(|b| *a.start() <= b.end() + MAX_DIFFERENCE_MS))
+fn do_agree(clocks: &[RangeInclusive<u64>], tolerance_ms: u64) -> bool {
+    clocks.iter().all(|a| clocks.iter().all(|b| *a.start() <= b.end() + tolerance_ms))
 }
 
 /// Bounds the median of `clocks`. If that is between two that disagree, as while a zone is down and
@@ -110,7 +125,7 @@ fn find_median(mut clocks: Vec<RangeInclusive<u64>>, local_ms: u64) -> Option<Ra
     let middle = &clocks[(clocks.len() - 1) / 2..=clocks.len() / 2];
     let range = *middle[0].start()..=middle.iter().map(|clock| *clock.end()).max()?;
     let time_ms = estimate_time_ms(&range, local_ms);
-    Some(if do_agree(middle) { range } else { time_ms..=time_ms })
+    Some(if do_agree(middle, MAX_DIFFERENCE_MS) { range } else { time_ms..=time_ms })
 }
 
 /// The value in `range` that is closest to this machine's time `local_ms`.

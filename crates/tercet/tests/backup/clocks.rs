@@ -159,3 +159,27 @@ fn restore_omits_a_later_write_of_an_owner_whose_clocks_had_stopped() {
     cluster.run_command(&["restore", &location, "--overwrite", "--time", &time]);
     assert_eq!(client.call_until_success(["GET", "key"]).as_str(), Some("old"));
 }
+
+#[test]
+fn restore_refuses_a_time_at_which_the_two_remaining_zones_disagreed() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let clock = shift_clocks(&mut cluster, "b", &[Role::Storage, Role::Controller], -DAY_MS);
+    let archiver = Archiver::start(&mut cluster, "1h");
+    cluster.kill_nodes(&cluster.find_nodes_in_zone("c"));
+    cluster.restart(cluster.find_nodes(Role::Compute)[0]);
+    let mut client = cluster.connect();
+    client.call_until_success(["SET", "key", "first"]);
+    let disputed_time = capture_time();
+    client.call_until_success(["SET", "key", "second"]);
+    sleep(Duration::from_secs(3));
+    clock.set_offsets(0, 0);
+    archiver.wait_for_time_ranges(&cluster, 2);
+    let later_time = capture_time();
+    client.call_until_success(["SET", "key", "third"]);
+    archiver.stop(&mut cluster);
+    let [disputed, later] = [&disputed_time, &later_time]
+        .map(|time| ["restore", &archiver.location, "--overwrite", "--time", time]);
+    assert_fails_with(cluster.build_command(&disputed), "no complete backup that covers");
+    cluster.run_command(&later);
+    assert_eq!(client.call_until_success(["GET", "key"]).as_str(), Some("second"));
+}

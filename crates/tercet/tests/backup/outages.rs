@@ -149,6 +149,11 @@ fn restarted_archiver_does_not_continue_a_log_that_has_lost_its_last_record() {
     let archiver = Archiver::start(&mut cluster, "1h");
     archiver.wait_for_time_ranges(&cluster, 2);
     archiver.stop(&mut cluster);
+    wait_until("the report of the gap", DEFAULT_TIMEOUT / 4, || {
+        let read_metrics = |index| cluster.node(index).fetch_path("/metrics");
+        let mut metrics = cluster.find_nodes(Role::Controller).into_iter().map(read_metrics);
+        metrics.any(|text| text.contains("\ntercet_controller_backup_gaps 1"))
+    });
     let restore = ["restore", &archiver.location, "--overwrite", "--time", &time];
     assert_fails_with(cluster.build_command(&restore), "no complete backup that covers");
 }

@@ -1,0 +1,9 @@
+# `--time` followed a wrong clock while a zone was down
+
+- **Found by:** independent testing of clocks (model-run).
+- **How it showed:** with one zone down and all clocks of another wrong, records took the earlier time and the backup its machine's, so a restore could hold the writes of another moment.
+- **Cause:** no process can tell which zone is right ([clock-tie.md](clock-tie.md)), and the backup did not record that.
+- **Fix:** an increment during which the storage zones disagree by over 1 s, and the controllers do not decide, is marked. Its times are a gap, which ends with the next unmarked increment. Each zone now has one vote, whatever its number of storage nodes.
+- **Not covered:** a tie that starts and ends while no backup command runs.
+- **Test:** `restore_refuses_a_time_at_which_the_two_remaining_zones_disagreed`.
+- **Cost:** such times cannot be restored, even if their writers knew the correct time. The latest state can.
