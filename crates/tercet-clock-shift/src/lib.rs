@@ -2,18 +2,22 @@
 //! offsets of `CLOCK_REALTIME` and `CLOCK_BOOTTIME` in nanoseconds, as two native `i64` values.
 //!
 //! Tercet calls the vDSO without libc, so the library replaces the vDSO's function with a jump.
+//!
+//! With `DIRECT_READ_DELAY_MS`, it also delays each read of a file that bypasses the page cache.
 
 #![cfg(target_arch = "x86_64")]
 
 use std::fs::{File, OpenOptions};
 use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 const JUMP_OPCODE: u8 = 0xe9;
 const JUMP_LENGTH: i64 = 5;
 const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
 
 static OFFSET_FILE: OnceLock<File> = OnceLock::new();
+static READ_DELAY: OnceLock<Option<Duration>> = OnceLock::new();
 
 // SAFETY: the loader calls the entries of `.init_array` as C functions, which this is.
 #[unsafe(link_section = ".init_array")]
@@ -54,4 +58,26 @@ extern "C" fn read_shifted_clock(clock: libc::clockid_t, time: &mut libc::timesp
     time.tv_sec = time_ns / NANOSECONDS_PER_SECOND;
     time.tv_nsec = time_ns % NANOSECONDS_PER_SECOND;
     0
+}
+
+/// # Safety
+///
+/// `buffer` must be valid for writes of `length` bytes.
+// SAFETY: it has the signature and the behaviour of the libc function that it replaces.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn pread64(
+    descriptor: libc::c_int,
+    buffer: *mut libc::c_void,
+    length: usize,
+    offset: i64,
+) -> isize {
+    let parse_delay =
+        || std::env::var("DIRECT_READ_DELAY_MS").ok()?.parse().ok().map(Duration::from_millis);
+    // SAFETY: `F_GETFL` takes no pointer.
+    let is_direct = || unsafe { libc::fcntl(descriptor, libc::F_GETFL) } & libc::O_DIRECT != 0;
+    if let Some(delay) = READ_DELAY.get_or_init(parse_delay).filter(|_| is_direct()) {
+        std::thread::sleep(delay);
+    }
+    // SAFETY: the caller guarantees that `buffer` is valid.
+    unsafe { libc::syscall(libc::SYS_pread64, descriptor, buffer, length, offset) as isize }
 }

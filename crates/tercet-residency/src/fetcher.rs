@@ -365,7 +365,12 @@ mod tests {
                 fetcher.start_fetch(now, REPLICAS, operation.clone(), now);
             }
             for ((_, request_id), (node, item)) in responses.extract_if(..(now, 0), |_, _| true) {
-                let response = ReadResponse { request_id, items: vec![item], is_last: true };
+                let response = ReadResponse {
+                    request_id,
+                    items: vec![item],
+                    is_last: true,
+                    is_disk_slow: false,
+                };
                 fetcher.handle_response(now, node, response);
             }
             fetcher.handle_timeout(now);

@@ -111,6 +111,7 @@ impl ResidencyManager {
             received_bytes: metrics.loaded_bytes.clone(),
             pacer: Mutex::new(Pacer::new(max_load_rate, read_time())),
             round_trips: Mutex::default(),
+            slow_disk_times: Mutex::default(),
             idle_connections: Mutex::default(),
             links: LinkMonitor::default(),
         };

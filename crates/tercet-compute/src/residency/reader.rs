@@ -11,7 +11,7 @@ use tercet_cluster::Topology;
 use tercet_controller_client::ControllerClient;
 use tercet_data::KeyHasher;
 use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadRequest, ReadResponse};
-use tercet_log::{NodeId, REPLICA_COUNT, Slot};
+use tercet_log::{NodeId, REPLICA_COUNT, Slot, Time};
 use tercet_net::{Connection, Network, Service};
 use tercet_residency::{ItemStream, Pacer, Priority, ReplicaDistance, StreamRequest};
 use tokio::time::{sleep, timeout};
@@ -23,6 +23,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const DEMAND_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A replica whose round trip exceeds the fastest one's by this much is read last.
 const SLOW_REPLICA_MARGIN: Duration = Duration::from_millis(15);
+const SLOW_DISK_RETENTION: Duration = Duration::from_secs(10);
 const MAX_GRANTS_PER_STREAM: u16 = 4;
 const MAX_IDLE_CONNECTIONS_PER_NODE: usize = 8;
 
@@ -34,6 +35,8 @@ pub(super) struct StorageReader {
     pub pacer: Mutex<Pacer>,
     /// Of the last lease renewals, or the wait so far for a grant that is later than that.
     pub round_trips: Mutex<BTreeMap<NodeId, Duration>>,
+    /// When a stream of each node last reported a slow disk.
+    pub slow_disk_times: Mutex<BTreeMap<NodeId, Time>>,
     /// Only of streams without grants, which would carry over.
     pub idle_connections: Mutex<BTreeMap<NodeId, Vec<Connection>>>,
     pub links: LinkMonitor,
@@ -51,19 +54,40 @@ impl StorageReader {
         }
     }
 
-    fn select_replica(&self, request: &StreamRequest) -> NodeId {
+    /// If several disks are slow, the cause is load, and avoiding one would add to the others'.
+    fn find_only_slow_disk(&self, replicas: [NodeId; REPLICA_COUNT]) -> Option<NodeId> {
+        let mut times = self.slow_disk_times.lock();
+        times.retain(|_, time| read_time() < *time + SLOW_DISK_RETENTION);
+        let mut nodes = replicas.into_iter().filter(|node| times.contains_key(node));
+        nodes.next().filter(|_| nodes.next().is_none())
+    }
+
+    fn has_faster_replica(&self, node: NodeId, slot: Slot) -> bool {
+        let (replicas, healthy_count) = self.rank_replicas(slot);
+        healthy_count > 0 && self.find_only_slow_disk(replicas) == Some(node)
+    }
+
+    /// Returns the replicas of `slot`, the best first, and how many of them are healthy.
+    fn rank_replicas(&self, slot: Slot) -> ([NodeId; REPLICA_COUNT], usize) {
         let topology = self.controller.get_topology();
-        let placement = topology.slots.get(request.slot).expect("slots are read after bootstrap");
+        let placement = topology.slots.get(slot).expect("slots are read after bootstrap");
         let distances = placement.replicas.map(|node| (self.get_distance(&topology, node), node));
         let fastest = distances.iter().map(|entry| entry.0.round_trip).min().unwrap_or_default();
+        let slow_disk = self.find_only_slow_disk(placement.replicas);
         let mut ranking = distances.map(|(distance, node)| {
-            let is_slow = distance.round_trip > fastest + SLOW_REPLICA_MARGIN;
+            let is_slow =
+                distance.round_trip > fastest + SLOW_REPLICA_MARGIN || slow_disk == Some(node);
             (topology.storage_nodes[&node].is_down, is_slow, distance.is_in_other_zone, node)
         });
         ranking.sort_unstable();
         let healthy_count = ranking.partition_point(|&(is_down, is_slow, ..)| !is_down && !is_slow);
+        (ranking.map(|entry| entry.3), healthy_count)
+    }
+
+    fn select_replica(&self, request: &StreamRequest) -> NodeId {
+        let (replicas, healthy_count) = self.rank_replicas(request.slot);
         let first_index = request.replica_offset % healthy_count.max(1);
-        ranking[(first_index + request.attempt as usize) % REPLICA_COUNT].3
+        replicas[(first_index + request.attempt as usize) % REPLICA_COUNT]
     }
 
     pub async fn connect(&self, node: NodeId, service: Service) -> io::Result<Connection> {
@@ -96,7 +120,9 @@ impl StorageReader {
 
     pub async fn open_stream(self: &Arc<Self>, request: StreamRequest) -> io::Result<ReadStream> {
         let storage_node = self.select_replica(&request);
-        let StreamRequest { class, operation, is_paced, idle_timeout, .. } = request;
+        let StreamRequest { slot, class, operation, is_paced, attempt, idle_timeout, .. } = request;
+        // A follower whose read of the log fails can lose its table.
+        let may_restart = attempt == 0 && !matches!(operation, ReadOperation::ReadLog { .. });
         let pop_idle = || self.idle_connections.lock().get_mut(&storage_node)?.pop();
         let connection = match (!is_paced).then(pop_idle).flatten() {
             Some(connection) => connection,
@@ -111,6 +137,7 @@ impl StorageReader {
             request: Some(ReadRequest { request_id: 0, storage_node, class, operation }),
             storage_node,
             class,
+            restartable_slot: may_restart.then_some(slot),
             grants: is_paced.then_some((0, Priority::DemandedKey)),
             idle_timeout,
             items: Vec::new().into_iter(),
@@ -127,6 +154,8 @@ pub struct ReadStream {
     request: Option<ReadRequest>,
     pub storage_node: NodeId,
     class: ReadClass,
+    /// Set if the stream fails when only its replica's disk is slow, so that the retry uses another.
+    restartable_slot: Option<Slot>,
     /// For a paced stream, the responses granted and not received, and their priority.
     grants: Option<(u16, Priority)>,
     idle_timeout: Duration,
@@ -147,6 +176,14 @@ impl ReadStream {
                 }
             }
             let response = result?;
+            if response.is_disk_slow {
+                self.reader.slow_disk_times.lock().insert(self.storage_node, read_time());
+                let slot = self.restartable_slot.filter(|_| !response.is_last);
+                if slot.is_some_and(|slot| self.reader.has_faster_replica(self.storage_node, slot))
+                {
+                    return Err(io::Error::other("the replica's disk is slow"));
+                }
+            }
             (self.items, self.is_complete) = (response.items.into_iter(), response.is_last);
         }
         Ok(self.items.next())

@@ -1,13 +1,26 @@
+use std::cell::Cell;
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use rustix::fs::{FallocateFlags, OFlags};
 use rustix::io::Errno;
 
 use super::{File, FileSystem, ReleaseQueue};
+
+const SLOW_READ_DURATION: Duration = Duration::from_millis(50);
+
+thread_local! {
+    static SLOW_READ_COUNT: Cell<u64> = const { Cell::new(0) };
+}
+
+/// How many of this thread's last direct reads were all slow.
+pub fn count_slow_reads() -> u64 {
+    SLOW_READ_COUNT.get()
+}
 
 /// A directory on a file system that supports `O_DIRECT`.
 #[derive(Clone)]
@@ -158,7 +171,11 @@ impl File for LocalFile {
     }
 
     fn read_direct(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.direct.read_exact_at(buffer, offset)
+        let start_time = Instant::now();
+        let result = self.direct.read_exact_at(buffer, offset);
+        let is_slow = start_time.elapsed() >= SLOW_READ_DURATION;
+        SLOW_READ_COUNT.set(if is_slow { count_slow_reads() + 1 } else { 0 });
+        result
     }
 
     fn write_direct(&self, offset: u64, data: &[u8]) -> io::Result<()> {

@@ -12,7 +12,7 @@ use std::io;
 pub use aligned::AlignedBuffer;
 pub(crate) use atomic::write_checked_value;
 pub use atomic::{read_checked_file, write_checked_file};
-pub use local::{LocalFile, LocalFileSystem};
+pub use local::{LocalFile, LocalFileSystem, count_slow_reads};
 pub use read_queue::ReadQueue;
 pub use release_queue::ReleaseQueue;
 

@@ -87,6 +87,8 @@ pub struct ReadResponse {
     pub request_id: u64,
     pub items: Vec<ReadItem>,
     pub is_last: bool,
+    /// The stream's last disk reads were slow, so another replica may serve it sooner.
+    pub is_disk_slow: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

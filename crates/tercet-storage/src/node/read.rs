@@ -44,7 +44,8 @@ impl ResponseWriter<'_> {
         let (request_id, items) = (self.request_id, mem::take(&mut self.items));
         self.item_bytes = 0;
         self.is_cancelled = self.is_cancelled
-            || (self.send)(ReadResponse { request_id, items, is_last }).is_break();
+            || (self.send)(ReadResponse { request_id, items, is_last, is_disk_slow: false })
+                .is_break();
     }
 }
 
@@ -70,7 +71,12 @@ impl<F: FileSystem> StorageNode<F> {
         if let Some(Ok(Some(mut fetch))) = self.start_fetches([request]).pop() {
             fetch.read_blocking();
             if let Some(items) = fetch.finish() {
-                _ = send(ReadResponse { request_id: request.request_id, items, is_last: true });
+                _ = send(ReadResponse {
+                    request_id: request.request_id,
+                    items,
+                    is_last: true,
+                    is_disk_slow: false,
+                });
                 return;
             }
         }
@@ -194,7 +200,12 @@ impl<F: FileSystem> StorageNode<F> {
             ReadOperation::Echo { payload } => vec![ReadItem::Echo { payload: payload.clone() }],
             _ => return None,
         };
-        Some(ReadResponse { request_id: request.request_id, items, is_last: true })
+        Some(ReadResponse {
+            request_id: request.request_id,
+            items,
+            is_last: true,
+            is_disk_slow: false,
+        })
     }
 
     fn check_node(&self, storage_node: NodeId) -> Result<(), ReadError> {

@@ -50,6 +50,7 @@ impl FetchJob {
             request_id: self.request.request_id,
             items,
             is_last: true,
+            is_disk_slow: false,
         });
     }
 }

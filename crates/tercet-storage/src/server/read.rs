@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tercet_engine::Pacer;
+use tercet_engine::fs::count_slow_reads;
 use tercet_log::message::{ReadItem, ReadOperation, ReadRequest, ReadResponse};
 use tercet_net::clock::read_wall_clock_ms;
 use tercet_net::{Connection, Receiver, Sender};
@@ -26,6 +27,8 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 /// A stream that works or awaits its turn sends a response at least this often, so a reader needs
 /// no timeout that depends on the data.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+/// Fewer can be one brief stall.
+const MIN_SLOW_READ_COUNT: u64 = 3;
 /// Several readers ask for the same record during a takeover, and it can have hundreds of MiB.
 const MAX_COPIED_PAYLOAD_BYTES: usize = 4 << 20;
 
@@ -82,6 +85,10 @@ fn serve_stream(server: Arc<Server>, request: &ReadRequest, responses: mpsc::Sen
     }
     let ReadRequest { request_id, class, .. } = *request;
     let last_send_time = Arc::new(Mutex::new(Instant::now()));
+    // The thread's earlier streams can be of any age.
+    let initial_count = count_slow_reads();
+    let is_disk_slow =
+        move || count_slow_reads() >= MIN_SLOW_READ_COUNT && count_slow_reads() != initial_count;
     let pacer = Pacer::new({
         let (server, responses) = (server.clone(), responses.clone());
         let last_send_time = last_send_time.clone();
@@ -91,7 +98,12 @@ fn serve_stream(server: Arc<Server>, request: &ReadRequest, responses: mpsc::Sen
                 if last_send_time.elapsed() >= PROGRESS_INTERVAL {
                     *last_send_time = Instant::now();
                     let items = Vec::new();
-                    _ = responses.try_send(ReadResponse { request_id, items, is_last: false });
+                    _ = responses.try_send(ReadResponse {
+                        request_id,
+                        items,
+                        is_last: false,
+                        is_disk_slow: is_disk_slow(),
+                    });
                 }
                 !responses.is_closed()
             };
@@ -102,7 +114,8 @@ fn serve_stream(server: Arc<Server>, request: &ReadRequest, responses: mpsc::Sen
         }
     });
     server.node.serve_paced_read(request, pacer, &mut |response| {
-        let result = responses.blocking_send(response);
+        let result =
+            responses.blocking_send(ReadResponse { is_disk_slow: is_disk_slow(), ..response });
         *last_send_time.lock() = Instant::now();
         result.map_or(ControlFlow::Break(()), ControlFlow::Continue)
     });

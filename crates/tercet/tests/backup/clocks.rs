@@ -160,17 +160,44 @@ fn restore_omits_a_later_write_of_an_owner_whose_clocks_had_stopped() {
     assert_eq!(client.call_until_success(["GET", "key"]).as_str(), Some("old"));
 }
 
+/// Returns a time between two writes of a compute node that has never reached zone c.
+fn write_without_third_zone(cluster: &mut Cluster) -> String {
+    cluster.kill_nodes(&cluster.find_nodes_in_zone("c"));
+    cluster.restart(cluster.find_nodes(Role::Compute)[0]);
+    let mut client = cluster.connect();
+    client.call_until_success(["SET", "key", "first"]);
+    let time = capture_time();
+    client.call_until_success(["SET", "key", "second"]);
+    time
+}
+
+#[test]
+fn restore_refuses_a_time_that_was_disputed_while_no_backup_command_ran() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let clock = shift_clocks(&mut cluster, "b", &[Role::Storage, Role::Controller], -DAY_MS);
+    Archiver::start(&mut cluster, "1h").stop(&mut cluster);
+    let time = write_without_third_zone(&mut cluster);
+    clock.set_offsets(0, 0);
+    let archiver = Archiver::start(&mut cluster, "1h");
+    archiver.wait_for_time_ranges(&cluster, 2);
+    archiver.stop(&mut cluster);
+    let restore = ["restore", &archiver.location, "--overwrite", "--time", &time];
+    let is_restored = cluster.build_command(&restore).output().unwrap().status.success();
+    let is_wrong =
+        is_restored && cluster.connect().call_until_success(["GET", "key"]) == "second".into();
+    tercet_testkit::expect_known_failure(if is_wrong {
+        Err("a later write was restored".into())
+    } else {
+        Ok(())
+    });
+}
+
 #[test]
 fn restore_refuses_a_time_at_which_the_two_remaining_zones_disagreed() {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
     let clock = shift_clocks(&mut cluster, "b", &[Role::Storage, Role::Controller], -DAY_MS);
     let archiver = Archiver::start(&mut cluster, "1h");
-    cluster.kill_nodes(&cluster.find_nodes_in_zone("c"));
-    cluster.restart(cluster.find_nodes(Role::Compute)[0]);
-    let mut client = cluster.connect();
-    client.call_until_success(["SET", "key", "first"]);
-    let disputed_time = capture_time();
-    client.call_until_success(["SET", "key", "second"]);
+    let (disputed_time, mut client) = (write_without_third_zone(&mut cluster), cluster.connect());
     sleep(Duration::from_secs(3));
     clock.set_offsets(0, 0);
     archiver.wait_for_time_ranges(&cluster, 2);

@@ -100,3 +100,26 @@ fn keys_lists_a_changing_slot_whose_names_take_seconds_to_read() {
     let reply = listing.join().unwrap();
     assert_eq!(reply.as_array().map(<[_]>::len), Some(32), "{reply:?}");
 }
+
+#[test]
+fn large_key_is_loaded_from_another_replica_if_the_nearest_disk_is_slow() {
+    let mut cluster =
+        Cluster::builder().compute_nodes(1).env("TERCET_MEMTABLE_SIZE", "4MiB").start();
+    let nearest = cluster.find_nodes(Role::Storage)[0];
+    let library = std::env::current_exe().unwrap().with_file_name("libtercet_clock_shift.so");
+    let prefix = ["env", &format!("LD_PRELOAD={}", library.display()), "DIRECT_READ_DELAY_MS=200"];
+    cluster.node_mut(nearest).argv.splice(..0, prefix.map(String::from));
+    cluster.restart(nearest);
+    let mut client = cluster.connect();
+    for _ in 0..1000 {
+        // Storage compresses regular data.
+        let element = Vec::from_iter((0..30_000).map(|_| rand::random::<u8>()));
+        client.call_until_success([&b"RPUSH"[..], b"{t}list", &element]);
+    }
+    let is_ready = || cluster.node(nearest).fetch_path("/ready").contains(" 200 ");
+    tercet_testkit::wait_until("/ready", tercet_testkit::DEFAULT_TIMEOUT, is_ready);
+    restart_owner(&mut cluster);
+    let start_time = Instant::now();
+    assert!(client.call_until_success(["LLEN", "{t}list"]).as_integer() >= Some(1000));
+    assert!(start_time.elapsed() < MAX_OUTAGE, "LLEN waited for {:?}", start_time.elapsed());
+}
