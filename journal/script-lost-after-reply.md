@@ -10,7 +10,8 @@
   a young script would only lose that one. Test: `script_loaded_into_a_full_store_is_known_to_the_next_owner`.
 - **Notes:** independent testing found that an unreachable node then delayed the queue by 1 s for each script. It is now skipped for 10 s.
   Test: `silent_peer_does_not_delay_each_script_that_exceeds_the_store`.
-- **Still open:** a crash before the controllers have the script, and a node that starts after such a copy. These options were not built:
+- **Still open:** a crash before the controllers have the script, and a node that starts after such a copy. A reply that waits for no copy can
+  always lose its script, and so can a bounded store. Valkey 9.1 loses every script in a restart, and its replicas have none. These options were not built:
   - Refusing the script. EVAL must work without controllers, and redis-py recovers from NOSCRIPT by SCRIPT LOAD, so a recoverable
     error would become an outage.
   - Sending every script to the other nodes. Each generated EVAL would then cost a message for each node.

@@ -12,7 +12,7 @@ use crate::commit_dependency::CommitDependency;
 use crate::execution::SideEffects;
 use crate::keyspace_calls::KeyspaceCommand;
 
-fn is_irreversible(command: ServerCommand) -> bool {
+pub(super) fn is_irreversible(command: ServerCommand) -> bool {
     use ServerCommand::*;
     let changes_connection = matches!(command, Auth | Hello | ClientReply | ClientTracking)
         || matches!(command, ClientSetName | ClientSetInfo | ClientNoEvict | ClientNoTouch)

@@ -11,6 +11,7 @@ use tercet_commands::{
 use tercet_log::Slot;
 
 use super::script_host::HANDOFF_TIME_LIMIT;
+use super::side_effects::is_irreversible;
 use super::{Origin, ServerContext, make_coded_error};
 use crate::commit_dependency::CommitDependency;
 use crate::execution::Execution;
@@ -302,9 +303,18 @@ impl ServerContext<'_> {
             let message = "EXECABORT Transaction discarded because of previous errors.";
             return Err(make_coded_error(message));
         }
+        let mut specs = transaction.commands.iter().map(|command| command.spec);
         if slot.is_none() {
-            let specs = transaction.commands.iter().map(|command| command.spec);
             self.session.admit_keyless_commands(specs).await?;
+        } else if specs.any(
+            |spec| matches!(spec.handler, Handler::Server(command) if is_irreversible(command)),
+        ) {
+            // The slot's fence would not undo that command.
+            if !Box::pin(self.node.confirm_metadata(self.session.earlier_arrival)).await {
+                // No lease that a pause has preserved lasts until now.
+                self.session.arrival = read_clocks();
+            }
+            self.session.check_connected_after_delay()?;
         }
         if transaction.access == Access::Insert {
             self.session.check_memory().map_err(|error| make_abort_error(&error))?;

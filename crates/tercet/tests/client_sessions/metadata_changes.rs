@@ -55,13 +55,8 @@ fn call_after_pause(setup: &str, change: &str, requests: &[&str], pause: Pause) 
     let mut cluster = Cluster::start();
     let paused_node = cluster.find_nodes(Role::Compute)[2];
     #[cfg(target_arch = "x86_64")]
-    let clock = (pause == Pause::WithStoppedClocks).then(|| {
-        let clock = tercet_testkit::ShiftedClock::create(&cluster.directory().join("clock"), 0);
-        clock.apply_to_node(cluster.node_mut(paused_node));
-        cluster.restart(paused_node);
-        wait_until_owner(&cluster, paused_node);
-        clock
-    });
+    let clock =
+        (pause == Pause::WithStoppedClocks).then(|| install_clock(&mut cluster, paused_node));
     let mut administrator = Client::connect_to_first(&cluster);
     let mut execute_command = |command: &str| {
         assert_eq!(administrator.0.call(Vec::from_iter(command.split('|'))).as_error(), None);
@@ -89,6 +84,15 @@ fn call_after_pause(setup: &str, change: &str, requests: &[&str], pause: Pause) 
     }
     cluster.resume(paused_node);
     clients.iter_mut().filter_map(|(client, _)| client.0.receive().ok()).collect()
+}
+
+#[cfg(target_arch = "x86_64")]
+fn install_clock(cluster: &mut Cluster, node: NodeIndex) -> tercet_testkit::ShiftedClock {
+    let clock = tercet_testkit::ShiftedClock::create(&cluster.directory().join("clock"), 0);
+    clock.apply_to_node(cluster.node_mut(node));
+    cluster.restart(node);
+    wait_until_owner(cluster, node);
+    clock
 }
 
 fn wait_until_owner(cluster: &Cluster, node: NodeIndex) {
@@ -164,6 +168,31 @@ fn resumed_node_delivers_later_messages_only_to_remaining_users() {
     cluster.resume(paused_node);
     remaining.assert_received("['message', 'channel', 'first'] | ['message', 'channel', 'second']");
     deleted.assert_closed();
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn transaction_on_a_lost_slot_accepts_no_revoked_password() {
+    let fault = parse_fault("partition", "controller,storage");
+    let mut testbed = start_testbed(std::slice::from_ref(&fault));
+    let targets = fault.resolve_targets(&testbed).unwrap();
+    let owner = targets.nodes[0];
+    let clock = install_clock(&mut testbed.cluster, owner);
+    let [mut client, mut administrator, _] =
+        Client::connect_to_all(&testbed.cluster).try_into().ok().unwrap();
+    client.assert_replies(
+        "ACL SETUSER alice on >old allkeys +@all\nMULTI\nGET b\nAUTH alice old",
+        "+OK | +OK | +QUEUED | +QUEUED",
+    );
+    testbed.cluster.pause(owner);
+    let pause_start = Instant::now();
+    testbed.inject_fault(fault.kind, &targets).unwrap();
+    administrator.wait_for_reply("ACL SETUSER alice resetpass >new", "+OK");
+    client.send("EXEC\nACL WHOAMI");
+    let offset_ms = 10 - pause_start.elapsed().as_millis() as i64;
+    clock.set_offsets(offset_ms, offset_ms);
+    testbed.cluster.resume(owner);
+    assert_ne!(client.0.receive().and_then(|_| client.0.receive()).ok(), Some("alice".into()));
 }
 
 #[test]
