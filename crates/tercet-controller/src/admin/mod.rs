@@ -128,24 +128,30 @@ pub fn run_drain(args: DrainArgs) -> anyhow::Result<()> {
 
 pub fn run_rebalance(args: RebalanceArgs) -> anyhow::Result<()> {
     run_command(args.connection, async |admin| {
-        if admin.get_status().await?.are_moves_frozen {
-            bail!("moves are frozen: run `tercet resume-moves` first");
+        loop {
+            if admin.get_status().await?.are_moves_frozen {
+                bail!("moves are frozen: run `tercet resume-moves` first");
+            }
+            let session_count = admin.client.count_sessions();
+            admin.wait_for_answer(admin.client.start_rebalance()).await?;
+            if args.no_wait {
+                return Ok("Rebalancing has started.".to_owned());
+            }
+            admin.poll_progress(describe_rebalance).await?;
+            // The request is not replicated, so a new leader needs it again.
+            if admin.client.count_sessions() == session_count {
+                return Ok("The slots are balanced.".to_owned());
+            }
         }
-        admin.wait_for_answer(admin.client.start_rebalance()).await?;
-        if args.no_wait {
-            return Ok("Rebalancing has started.".to_owned());
-        }
-        admin
-            .poll_progress(|status| {
-                // No replica moves while one is down.
-                let has_down_replica = (status.storage_nodes.iter())
-                    .any(|node| node.slot_count > 0 && node.state == NodeState::Down);
-                (!status.is_stable || has_down_replica)
-                    .then(|| [&status.problems[..], &status.activities].concat().join(" "))
-            })
-            .await?;
-        Ok("The slots are balanced.".to_owned())
     })
+}
+
+fn describe_rebalance(status: &ClusterStatus) -> Option<String> {
+    // No replica moves while one is down.
+    let has_down_replica = (status.storage_nodes.iter())
+        .any(|node| node.slot_count > 0 && node.state == NodeState::Down);
+    (!status.is_stable || has_down_replica)
+        .then(|| [&status.problems[..], &status.activities].concat().join(" "))
 }
 
 pub fn run_set_moves_frozen(args: ConnectionArgs, is_frozen: bool) -> anyhow::Result<()> {

@@ -1,5 +1,7 @@
 //! Adding, draining and replacing compute and storage nodes under load.
 
+use std::io::Read;
+use std::process::Stdio;
 use std::time::Duration;
 
 use tercet_cluster::ClusterStatus;
@@ -7,7 +9,9 @@ use tercet_cluster::status::NodeState;
 use tercet_log::SLOT_COUNT;
 use tercet_testkit::{Cluster, Role};
 
-use crate::support::{CounterWorkload, run_failing_command, wait_for_status, wait_until_healthy};
+use crate::support::{
+    CounterWorkload, find_controllers, run_failing_command, wait_for_status, wait_until_healthy,
+};
 
 fn get_compute_slot_counts(status: &ClusterStatus) -> Vec<usize> {
     status.compute_nodes.iter().map(|node| node.slot_count).collect()
@@ -66,6 +70,43 @@ fn rebalance_waits_while_a_replica_is_down() {
     assert!(command.wait().unwrap().success());
     let status = wait_until_healthy(&cluster);
     assert!(status.storage_nodes.iter().all(|node| node.slot_count > 7000), "{status:?}");
+}
+
+#[test]
+fn rebalance_continues_under_a_new_leader() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let collect_slot_counts = |status: &ClusterStatus| {
+        let nodes = status.storage_nodes.iter().filter(|node| node.zone == "a");
+        Vec::from_iter(nodes.map(|node| node.slot_count))
+    };
+    let is_balanced = |status: &ClusterStatus| {
+        let counts = collect_slot_counts(status);
+        counts.iter().all(|count| (count * counts.len()).abs_diff(SLOT_COUNT) <= SLOT_COUNT / 50)
+    };
+    // Automatic balancing has a higher tolerance.
+    let mut status = wait_until_healthy(&cluster);
+    while is_balanced(&status) {
+        cluster.add_node(Role::Storage, "a");
+        let node_count = cluster.find_nodes(Role::Storage).len();
+        status = wait_for_status(&cluster, "the node has its share", |status| {
+            let nodes = status.storage_nodes.iter();
+            status.is_stable && nodes.filter(|node| node.slot_count > 0).count() == node_count
+        });
+    }
+    let storage_node = cluster.find_nodes(Role::Storage)[1];
+    let [leader, ..] = find_controllers(&cluster);
+    cluster.kill(storage_node);
+    wait_for_status(&cluster, "the node is down", |status| {
+        status.storage_nodes.iter().any(|node| node.state == NodeState::Down)
+    });
+    let mut command = cluster.build_command(&["rebalance"]).stderr(Stdio::piped()).spawn().unwrap();
+    // It prints its progress once the leader has the request.
+    command.stderr.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    cluster.kill(leader);
+    cluster.restart(storage_node);
+    assert!(command.wait_with_output().unwrap().status.success());
+    let status = wait_for_status(&cluster, "a leader answers", |_| true);
+    assert!(is_balanced(&status), "{:?}", collect_slot_counts(&status));
 }
 
 #[test]
