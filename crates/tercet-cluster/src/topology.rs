@@ -70,6 +70,8 @@ impl StorageNode {
 
 /// From this version on, storage nodes answer `ProbeLogs`, `ReadClock` and `Echo`.
 pub const LOG_PROBE_VERSION: ClusterVersion = ClusterVersion(5);
+/// From this version on, a second replica confirms what is read from storage.
+pub const CONFIRMED_READ_VERSION: ClusterVersion = ClusterVersion(5);
 
 /// Keys of the replicated map with this prefix describe the cluster itself, and are not backed up.
 pub const CLUSTER_KEY_PREFIX: &str = "cluster/";

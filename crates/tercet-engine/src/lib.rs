@@ -45,7 +45,7 @@ pub use error::{EngineError, Result};
 pub use format::{FORMAT_VERSION, is_engine_file};
 pub use log_writer::LogWriter;
 pub use pacer::Pacer;
-pub use read::{Fetch, ScanRequest, Scanner};
+pub use read::{Fetch, ScanRequest, ScanSnapshot, Scanner};
 pub use record_file::{RecordFile, RecordFileWriter};
 pub use selection::Selection;
 pub use snapshot::{SnapshotBuilder, SnapshotSlot, StagedSnapshot};

@@ -3,6 +3,10 @@
 //! A slow or silent replica is left as soon as its oldest request is late. Hedges cover the requests
 //! that were already sent, and have a budget, so that overload does not multiply the work. A replica
 //! that reports overload gets a window, so that most refusals need no round trip.
+//!
+//! A second replica confirms each answer, because checksums cannot show a fault that preceded them.
+//! If they differ, the third decides. One answer suffices only if no other replica can give one, or
+//! the disks have no capacity for it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
@@ -10,6 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tercet_cluster::ReplicaSet;
+use tercet_data::effect::{DigestBuilder, DigestScope};
 use tercet_log::message::{
     ReadClass, ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse, RejectionReason,
 };
@@ -27,6 +32,10 @@ const SILENCE_THRESHOLD: Duration = Duration::from_millis(50);
 const LATENCY_HALF_LIFE: Duration = Duration::from_millis(100);
 /// Traffic between zones is billed, so another zone must be faster by this much.
 const OTHER_ZONE_PENALTY: Duration = Duration::from_micros(300);
+/// A confirmation is not awaited from a replica that is this late.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
+/// A replica whose fetches queue for this long gets no confirmations, which would soon make it refuse others.
+const MAX_CONFIRMATION_QUEUE_DELAY: Duration = Duration::from_millis(12);
 const WINDOW_SHRINK_FACTOR: f32 = 0.7;
 const WINDOW_DOUBLING_TIME: Duration = Duration::from_secs(1);
 
@@ -95,6 +104,13 @@ impl Link {
         })
     }
 
+    fn is_saturated(&self, now: Time) -> bool {
+        self.window.is_some_and(|(_, time)| now < time + WINDOW_DOUBLING_TIME)
+            || (!self.requests.is_empty()
+                && self.get_recent_latency(now)
+                    > self.distance.round_trip + MAX_CONFIRMATION_QUEUE_DELAY)
+    }
+
     fn is_full(&self, now: Time) -> bool {
         self.requests.len() as f32 >= self.get_window(now)
     }
@@ -120,6 +136,7 @@ enum Attempt {
     /// It is asked again after a delay.
     Refused,
     Overloaded,
+    Answered,
 }
 
 struct Fetch<T> {
@@ -128,6 +145,29 @@ struct Fetch<T> {
     replicas: ReplicaSet,
     attempts: [Attempt; REPLICA_COUNT],
     start_time: Time,
+    /// The unconfirmed answers, which differ from each other.
+    answers: Vec<Vec<Bytes>>,
+    needs_confirmation: bool,
+}
+
+impl<T> Fetch<T> {
+    fn set_attempt(&mut self, node: NodeId, attempt: Attempt) {
+        let index = self.replicas.iter().position(|&replica| replica == node);
+        self.attempts[index.expect("requests go to replicas")] = attempt;
+    }
+}
+
+/// Whether two answers to `operation` are the same value, in any encoding.
+fn is_same_value(operation: &ReadOperation, left: &[Bytes], right: &[Bytes]) -> bool {
+    let compute_digest = |chunks: &[Bytes]| {
+        let ReadOperation::Fetch { member_range, .. } = operation else { return None };
+        let mut builder =
+            DigestBuilder::new(DigestScope::Complete, member_range.first..=member_range.last);
+        chunks.iter().try_for_each(|chunk| builder.add_effects(chunk)).ok()?;
+        builder.finish_key();
+        Some(Vec::from_iter(builder.drain_digests()))
+    };
+    left == right || compute_digest(left).is_some_and(|left| Some(left) == compute_digest(right))
 }
 
 /// The fetches of one thread. After each call, the driver takes the outputs.
@@ -163,27 +203,42 @@ impl<T> Fetcher<T> {
         }
     }
 
-    /// `operation` is a `Fetch` of bounded size. `token` returns in a `Complete` output.
+    /// `operation` is a `Fetch` of bounded size. `token` returns in a `Complete` output. With
+    /// `needs_confirmation`, the replicas must answer at one LSN, as they do from cluster version 5.
     pub fn start_fetch(
         &mut self,
         now: Time,
         replicas: ReplicaSet,
         operation: ReadOperation,
+        needs_confirmation: bool,
         token: T,
     ) {
         self.hedge_budget = (self.hedge_budget + HEDGES_PER_FETCH).min(MAX_HEDGE_BUDGET);
         self.last_id += 1;
         let (fetch_id, attempts) = (self.last_id, [Attempt::NotSent; REPLICA_COUNT]);
-        let fetch = Fetch { token, operation, replicas, attempts, start_time: now };
+        let needs_confirmation = needs_confirmation && !self.is_saturated(now, replicas);
+        let fetch = Fetch {
+            token,
+            operation,
+            replicas,
+            attempts,
+            start_time: now,
+            answers: Vec::new(),
+            needs_confirmation,
+        };
         self.fetches.insert(fetch_id, fetch);
         let has_full_link = self.has_full_link(now, replicas);
         let max_age = if has_full_link { SILENCE_THRESHOLD } else { FETCH_TIMEOUT };
-        let latency = match self.send_request(now, fetch_id, max_age) {
+        let mut latency = match self.send_request(now, fetch_id, max_age) {
             None if has_full_link => {
                 return self.complete_fetch(fetch_id, Err(FetchError::Overloaded));
             }
             latency => latency.unwrap_or_default(),
         };
+        if needs_confirmation {
+            latency = latency
+                .max(self.send_request(now, fetch_id, SILENCE_THRESHOLD).unwrap_or_default());
+        }
         let delay = MIN_HEDGE_DELAY.max(latency * HEDGE_LATENCY_FACTOR).min(SILENCE_THRESHOLD);
         self.timers.push(Reverse((now + delay, fetch_id)));
     }
@@ -213,7 +268,11 @@ impl<T> Fetcher<T> {
             let latency = now.duration_since(request.send_time);
             link.mean_latency = (link.get_recent_latency(now) * 7 + latency) / 8;
             link.response_time = now;
-            return self.complete_fetch(fetch_id, Ok(result));
+            return match result {
+                Fetched::Effects(chunks) => self.handle_answer(now, node, fetch_id, chunks),
+                // Storage confirms the load of a large key.
+                result => self.complete_fetch(fetch_id, Ok(result)),
+            };
         }
         if response.is_last {
             return self.handle_refusal(now, node, fetch_id, Attempt::Refused);
@@ -252,11 +311,64 @@ impl<T> Fetcher<T> {
         replicas.iter().any(|node| self.links.get(node).is_some_and(|link| link.is_full(now)))
     }
 
+    /// Whether fewer than two of the responsive `replicas` have spare capacity, because of load.
+    fn is_saturated(&self, now: Time, replicas: ReplicaSet) -> bool {
+        let links = replicas.iter().filter_map(|node| self.links.get(node));
+        let has_capacity =
+            |link: &&Link| !link.is_saturated(now) && link.get_oldest_age(now) < SILENCE_THRESHOLD;
+        links.clone().any(|link| link.is_saturated(now)) && links.filter(has_capacity).count() < 2
+    }
+
+    fn handle_answer(&mut self, now: Time, node: NodeId, fetch_id: u64, chunks: Vec<Bytes>) {
+        let Some(fetch) = self.fetches.get_mut(&fetch_id) else { return };
+        if !fetch.needs_confirmation
+            || fetch.answers.iter().any(|other| is_same_value(&fetch.operation, other, &chunks))
+        {
+            return self.complete_fetch(fetch_id, Ok(Fetched::Effects(chunks)));
+        }
+        fetch.set_attempt(node, Attempt::Answered);
+        fetch.answers.push(chunks);
+        self.seek_confirmation(now, fetch_id);
+    }
+
+    /// Completes a fetch that has an answer, unless another replica can still give one.
+    fn seek_confirmation(&mut self, now: Time, fetch_id: u64) {
+        let fetch = &self.fetches[&fetch_id];
+        let has_conflict = fetch.answers.len() > 1;
+        let max_age = if has_conflict { FETCH_TIMEOUT } else { CONFIRMATION_TIMEOUT };
+        if self.is_awaiting_answer(now, fetch, max_age)
+            || self.send_request(now, fetch_id, max_age).is_some()
+        {
+            return;
+        }
+        let answer = self.fetches.get_mut(&fetch_id).and_then(|fetch| fetch.answers.pop());
+        let answer = answer.filter(|_| !has_conflict).ok_or(FetchError::Unavailable);
+        self.complete_fetch(fetch_id, answer.map(Fetched::Effects));
+    }
+
+    /// Whether `fetch` is pending at a replica whose oldest request is younger than `max_age`.
+    fn is_awaiting_answer(&self, now: Time, fetch: &Fetch<T>, max_age: Duration) -> bool {
+        fetch.replicas.iter().zip(fetch.attempts).any(|(node, attempt)| {
+            let link = self.links.get(node).filter(|_| attempt == Attempt::Pending);
+            link.is_some_and(|link| link.get_oldest_age(now) < max_age)
+        })
+    }
+
     fn retry_fetch(&mut self, now: Time, fetch_id: u64) {
         let fetch = self.fetches.get_mut(&fetch_id).expect("stale timers are removed");
         let age = now.duration_since(fetch.start_time);
         if age >= FETCH_TIMEOUT {
             return self.complete_fetch(fetch_id, Err(FetchError::Unavailable));
+        }
+        let delay = (age / 2).clamp(MIN_HEDGE_DELAY, SILENCE_THRESHOLD);
+        self.timers.push(Reverse((now + delay, fetch_id)));
+        if !fetch.answers.is_empty() {
+            if age >= SILENCE_THRESHOLD {
+                self.send_request(now, fetch_id, SILENCE_THRESHOLD);
+            } else {
+                self.send_hedge(now, fetch_id);
+            }
+            return self.seek_confirmation(now, fetch_id);
         }
         for attempt in fetch.attempts.iter_mut().filter(|attempt| **attempt == Attempt::Refused) {
             *attempt = Attempt::NotSent;
@@ -266,17 +378,20 @@ impl<T> Fetcher<T> {
             attempts.contains(&Attempt::Overloaded) || self.has_full_link(now, replicas);
         if age >= SILENCE_THRESHOLD && is_overloaded {
             if self.send_request(now, fetch_id, SILENCE_THRESHOLD).is_none() {
-                return self.complete_fetch(fetch_id, Err(FetchError::Overloaded));
+                self.complete_fetch(fetch_id, Err(FetchError::Overloaded));
             }
         } else if age >= SILENCE_THRESHOLD || !attempts.contains(&Attempt::Pending) {
             self.send_request(now, fetch_id, FETCH_TIMEOUT);
-        } else if self.hedge_budget >= 1.0
-            && self.send_request(now, fetch_id, SILENCE_THRESHOLD).is_some()
+        } else {
+            self.send_hedge(now, fetch_id);
+        }
+    }
+
+    fn send_hedge(&mut self, now: Time, fetch_id: u64) {
+        if self.hedge_budget >= 1.0 && self.send_request(now, fetch_id, SILENCE_THRESHOLD).is_some()
         {
             self.hedge_budget -= 1.0;
         }
-        let delay = (age / 2).clamp(MIN_HEDGE_DELAY, SILENCE_THRESHOLD);
-        self.timers.push(Reverse((now + delay, fetch_id)));
     }
 
     /// Sends the fetch to the best replica that was not asked, has room, and whose oldest request is younger
@@ -302,13 +417,12 @@ impl<T> Fetcher<T> {
 
     fn handle_refusal(&mut self, now: Time, node: NodeId, fetch_id: u64, refusal: Attempt) {
         let Some(fetch) = self.fetches.get_mut(&fetch_id) else { return };
-        let index = fetch.replicas.iter().position(|&replica| replica == node);
-        fetch.attempts[index.expect("requests go to replicas")] = refusal;
-        let is_answering = |(node, attempt): (&NodeId, Attempt)| {
-            let link = self.links.get(node).filter(|_| attempt == Attempt::Pending);
-            link.is_some_and(|link| link.get_oldest_age(now) < SILENCE_THRESHOLD)
-        };
-        if fetch.replicas.iter().zip(fetch.attempts).any(is_answering) {
+        fetch.set_attempt(node, refusal);
+        let fetch = &self.fetches[&fetch_id];
+        if !fetch.answers.is_empty() {
+            return self.seek_confirmation(now, fetch_id);
+        }
+        if self.is_awaiting_answer(now, fetch, SILENCE_THRESHOLD) {
             return;
         }
         let is_overloaded = fetch.attempts.contains(&Attempt::Overloaded);
@@ -326,6 +440,7 @@ impl<T> Fetcher<T> {
 
 #[cfg(test)]
 mod tests {
+    use tercet_data::effect::EffectEncoder;
     use tercet_log::message::ReadTarget;
     use tercet_log::{Epoch, HashRange};
 
@@ -348,6 +463,12 @@ mod tests {
         disconnect_count: usize,
     }
 
+    fn create_operation() -> ReadOperation {
+        let target = ReadTarget { slot: 0, owner_epoch: None, min_lsn: 0 };
+        let (key, member_range, max_key_bytes) = (Bytes::new(), HashRange::ALL, Some(1));
+        ReadOperation::Fetch { target, key, member_range, max_key_bytes }
+    }
+
     /// Starts one fetch per step for `duration`, and runs until all have completed. Replica 0 is in
     /// the fetcher's zone.
     fn run_fetches(duration: Duration, get_behavior: impl Fn(usize, Time) -> Behavior) -> Record {
@@ -356,13 +477,10 @@ mod tests {
             let is_in_other_zone = node != REPLICAS[0];
             fetcher.handle_connected(node, ReplicaDistance { round_trip: STEP, is_in_other_zone });
         }
-        let target = ReadTarget { slot: 0, owner_epoch: None, min_lsn: 0 };
-        let (key, member_range, max_key_bytes) = (Bytes::new(), HashRange::ALL, Some(1));
-        let operation = ReadOperation::Fetch { target, key, member_range, max_key_bytes };
         let (mut now, mut responses) = (Time(0), BTreeMap::new());
         while now < Time(0) + duration || fetcher.next_timeout().is_some() {
             if now < Time(0) + duration {
-                fetcher.start_fetch(now, REPLICAS, operation.clone(), now);
+                fetcher.start_fetch(now, REPLICAS, create_operation(), false, now);
             }
             for ((_, request_id), (node, item)) in responses.extract_if(..(now, 0), |_, _| true) {
                 let response = ReadResponse {
@@ -477,5 +595,57 @@ mod tests {
         assert_eq!(count_errors(&record, FetchError::Fenced), 1);
         let record = run_fetches(STEP, |_, _| Behavior::Ignore);
         assert_eq!(count_errors(&record, FetchError::Unavailable), 1);
+    }
+
+    fn encode_string(value: &str) -> Bytes {
+        let mut effects = Vec::new();
+        EffectEncoder::new(&mut effects, 0, b"key").put_string(value.as_bytes(), None);
+        effects.into()
+    }
+
+    /// Fetches one key from replicas that have `values`. One without a value is silent.
+    fn fetch_confirmed(values: [&str; REPLICA_COUNT]) -> (Duration, Result<Fetched, FetchError>) {
+        let (mut fetcher, mut now) = (Fetcher::default(), Time(0));
+        REPLICAS.into_iter().for_each(|node| fetcher.handle_connected(node, Default::default()));
+        fetcher.start_fetch(now, REPLICAS, create_operation(), true, ());
+        loop {
+            match fetcher.poll_output() {
+                Some(FetcherOutput::Complete((), result)) => {
+                    return (now.duration_since(Time(0)), result);
+                }
+                Some(FetcherOutput::Send(ReadRequest { request_id, storage_node, .. }))
+                    if !values[storage_node.0 as usize].is_empty() =>
+                {
+                    let (slot, lsn, history) = Default::default();
+                    let effects = encode_string(values[storage_node.0 as usize]);
+                    let items = vec![
+                        ReadItem::Effects { slot, effects },
+                        ReadItem::SnapshotEnd { slot, lsn, history },
+                    ];
+                    fetcher.handle_response(
+                        now,
+                        storage_node,
+                        ReadResponse { request_id, items, is_last: true, is_disk_slow: false },
+                    );
+                }
+                _ => {
+                    now = now + STEP;
+                    fetcher.handle_timeout(now);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn answer_needs_a_second_replica_unless_none_responds() {
+        let expected = Ok(Fetched::Effects(vec![encode_string("a")]));
+        for values in [["b", "a", "a"], ["a", "b", "a"], ["", "a", "a"], ["a", "", "a"]] {
+            let (latency, result) = fetch_confirmed(values);
+            assert!(result == expected && latency < 2 * MIN_HEDGE_DELAY, "{values:?}");
+        }
+        for values in [["b", "a", ""], ["b", "", "a"], ["b", "c", "a"]] {
+            assert_eq!(fetch_confirmed(values).1, Err(FetchError::Unavailable), "{values:?}");
+        }
+        assert_eq!(fetch_confirmed(["a", "", ""]).1, expected);
     }
 }

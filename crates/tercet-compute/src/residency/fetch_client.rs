@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tercet_cluster::Topology;
+use tercet_cluster::{CONFIRMED_READ_VERSION, Topology};
 use tercet_log::message::{ReadOperation, ReadRequest};
 use tercet_log::{NodeId, Slot, Time};
 use tercet_net::{Connection, Service};
@@ -94,7 +94,11 @@ impl FetchClient {
                     fetcher.set_distance(node, self.reader.get_distance(topology, node));
                 }
             }
-            fetcher.start_fetch(now, replicas, operation, recipient);
+            // Without a zone, the other two need their capacity.
+            let needs_confirmation = self.reader.network.get_cluster_version()
+                >= CONFIRMED_READ_VERSION
+                && !replicas.iter().any(|node| topology.storage_nodes[node].is_down);
+            fetcher.start_fetch(now, replicas, operation, needs_confirmation, recipient);
         });
     }
 

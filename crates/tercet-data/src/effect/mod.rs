@@ -12,12 +12,14 @@
 
 pub(crate) mod apply;
 mod change;
+mod digest;
 mod element_counts;
 mod list_deltas;
 mod reducer;
 mod snapshot;
 
 pub use change::Change;
+pub use digest::{DigestBuilder, DigestScope};
 pub use element_counts::ElementCounts;
 pub use reducer::Reducer;
 pub(crate) use snapshot::PushBatch;

@@ -161,7 +161,14 @@ fn read_selection(
         }
         ControlFlow::Continue(())
     };
-    let request = ScanRequest { slot, commit_lsn: 0, min_lsn: 0, selection, max_key_bytes };
+    let request = ScanRequest {
+        slot,
+        commit_lsn: 0,
+        min_lsn: 0,
+        max_lsn: u64::MAX,
+        selection,
+        max_key_bytes,
+    };
     scanner.scan(request, &mut count_bytes).expect("scan failed");
     byte_count
 }

@@ -247,7 +247,14 @@ impl<F: FileSystem> Fetch<F> {
 
         let Self { slot, key_hash, member_range, max_key_bytes, lsn, .. } = self;
         let selection = Selection::Key { key_hash, key: &self.key, member_range };
-        let request = ScanRequest { slot, commit_lsn: lsn, min_lsn: lsn, selection, max_key_bytes };
+        let request = ScanRequest {
+            slot,
+            commit_lsn: lsn,
+            min_lsn: lsn,
+            max_lsn: lsn,
+            selection,
+            max_key_bytes,
+        };
         let mut items = Vec::with_capacity(2);
         let mut add_item = |item| {
             items.push(item);

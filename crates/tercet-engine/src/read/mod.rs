@@ -10,7 +10,7 @@ mod scan;
 mod wal_index;
 
 pub use fetch::Fetch;
-pub use scan::{ScanRequest, Scanner};
+pub use scan::{ScanRequest, ScanSnapshot, Scanner};
 pub use wal_index::WalIndex;
 
 /// The size at which a `Records` item is emitted.

@@ -24,6 +24,8 @@ pub struct ScanRequest<'a> {
     pub commit_lsn: Lsn,
     /// The scan fails with `Behind` if the committed, durable prefix ends before this LSN.
     pub min_lsn: Lsn,
+    /// Later records are omitted, unless they are flushed or the history before them is pruned.
+    pub max_lsn: Lsn,
     pub selection: Selection<'a>,
     /// A key that exceeds this size is reported as a `LargeKey` item.
     pub max_key_bytes: Option<u64>,
@@ -49,6 +51,15 @@ pub(super) struct SlotSnapshot<S> {
 
 pub(super) type WholeSnapshot<F> = SlotSnapshot<Vec<Section<F>>>;
 
+/// Pins the state that [`Scanner::scan_snapshot`] reads.
+pub struct ScanSnapshot<F: FileSystem>(WholeSnapshot<F>);
+
+impl<F: FileSystem> ScanSnapshot<F> {
+    pub fn lsn(&self) -> Lsn {
+        self.0.lsn
+    }
+}
+
 impl<F: FileSystem> Engine<F> {
     pub fn create_scanner(&self, pacer: Pacer) -> Scanner<F> {
         let mut pool = CursorPool::default();
@@ -69,6 +80,8 @@ impl<F: FileSystem> Engine<F> {
             return Err(EngineError::Behind { slot, commit_lsn: lsn, min_lsn });
         }
         let mut history = data.state.log.history.clone();
+        let first_history_lsn = history.entries().first().map_or(0, |start| start.lsn);
+        let lsn = lsn.min(request.max_lsn.max(data.memtable.base_lsn()).max(first_history_lsn));
         history.truncate(lsn);
         Ok(SlotSnapshot {
             slot,
@@ -89,7 +102,20 @@ impl<F: FileSystem> Scanner<F> {
         request: ScanRequest<'_>,
         emit: &mut dyn FnMut(ReadItem) -> ControlFlow<()>,
     ) -> Result<()> {
-        let snapshot = self.engine.create_snapshot(&request, <[_]>::to_vec)?;
+        self.scan_snapshot(self.open_snapshot(&request)?, request, emit)
+    }
+
+    pub fn open_snapshot(&self, request: &ScanRequest<'_>) -> Result<ScanSnapshot<F>> {
+        self.engine.create_snapshot(request, <[_]>::to_vec).map(ScanSnapshot)
+    }
+
+    /// Like [`Self::scan`], for the `snapshot` of `request`.
+    pub fn scan_snapshot(
+        &mut self,
+        ScanSnapshot(snapshot): ScanSnapshot<F>,
+        request: ScanRequest<'_>,
+        emit: &mut dyn FnMut(ReadItem) -> ControlFlow<()>,
+    ) -> Result<()> {
         let mut output = ItemOutput::new(&request, emit);
         if !self.report_large_key(&snapshot, request.selection, &mut output)? {
             self.read_snapshot(&snapshot, request.selection, &mut output)?;

@@ -74,7 +74,14 @@ pub fn create_record(slot: Slot, epoch: Epoch, lsn: Lsn, payload: &[u8]) -> Reco
 }
 
 pub fn create_request(slot: Slot, selection: Selection<'_>) -> ScanRequest<'_> {
-    ScanRequest { slot, commit_lsn: 0, min_lsn: 0, selection, max_key_bytes: None }
+    ScanRequest {
+        slot,
+        commit_lsn: 0,
+        min_lsn: 0,
+        max_lsn: u64::MAX,
+        selection,
+        max_key_bytes: None,
+    }
 }
 
 pub fn select_key(key: &str, member_range: HashRange) -> Selection<'_> {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{LogProbe, RejectionReason};
-use crate::{Epoch, EpochHistory, HashRange, Lsn, NodeId, RecordBatch, Slot};
+use crate::{Epoch, EpochHistory, HashRange, LogPosition, Lsn, NodeId, RecordBatch, Slot};
 
 /// The size from which a storage node sends the items that it has gathered as one response.
 pub const READ_RESPONSE_BYTES: usize = 128 << 10;
@@ -47,7 +47,8 @@ pub struct ReadTarget {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadOperation {
     /// One key's committed state: its key-level effects and its members in `member_range`.
-    /// Answered like a `Scan` of one slot.
+    /// Answered like a `Scan` of one slot. An owner's bounded fetch gets the state at `min_lsn`, unless
+    /// later records are flushed.
     Fetch { target: ReadTarget, key: Bytes, member_range: HashRange, max_key_bytes: Option<u64> },
     /// A snapshot of each slot's committed keys in `hash_range`. For each target, in order: any
     /// number of `Effects` and `LargeKey` items, then `SnapshotEnd` or `Failed`.
@@ -71,6 +72,37 @@ pub enum ReadOperation {
     ReadLogAndWitnessLog { starts: Vec<(Slot, Lsn)> },
     /// Answered with `Echo`, to test the link. Needs cluster version 5.
     Echo { payload: Bytes },
+    /// The digests of each slot's keys at a position that the sender knows to be committed. For each
+    /// slot, in order: `Failed`, or an empty `Digests` item, further ones, and `SnapshotEnd` or
+    /// `Failed`. `TooOld` means that later records are flushed. Needs cluster version 5.
+    ReadDigests { positions: Vec<(Slot, LogPosition)>, selection: ReadSelection },
+}
+
+/// What a `Scan` or a `Fetch` reads of a slot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadSelection {
+    pub key: Option<Bytes>,
+    /// Of the members of `key`, or else of keys.
+    pub range: HashRange,
+    pub max_key_bytes: Option<u64>,
+}
+
+impl ReadSelection {
+    pub const ALL: Self = Self { key: None, range: HashRange::ALL, max_key_bytes: None };
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyDigest {
+    pub key_hash: u64,
+    /// `None` for a key that exceeds `max_key_bytes`, which replicas may judge differently.
+    pub value: Option<u64>,
+}
+
+impl KeyDigest {
+    pub fn is_compatible(self, other: Self) -> bool {
+        self.key_hash == other.key_hash
+            && self.value.zip(other.value).is_none_or(|(left, right)| left == right)
+    }
 }
 
 impl ReadOperation {
@@ -134,6 +166,8 @@ pub enum ReadItem {
     Echo {
         payload: Bytes,
     },
+    /// In the order of a scan.
+    Digests(Vec<KeyDigest>),
 }
 
 /// Why a replica cannot answer a read. None of these means that the data is absent (I9).

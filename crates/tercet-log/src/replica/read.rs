@@ -3,7 +3,7 @@
 use super::Replica;
 use super::slot::{SlotMap, SlotReplica};
 use crate::message::{LogProbe, ReadError, ReadTarget, RejectionReason, Trust};
-use crate::{LogPosition, Lsn, Slot, Time};
+use crate::{LogPosition, Lsn, NodeId, Slot, Time};
 
 impl Replica {
     /// While a slot is disputed, the driver reads its contents only to compare them.
@@ -37,6 +37,28 @@ impl Replica {
             return Err(ReadError::Behind { commit_lsn });
         }
         Ok(commit_lsn)
+    }
+
+    /// Admits a `ReadDigests` at `position`, which is committed.
+    pub fn admit_position(&mut self, slot: Slot, position: LogPosition) -> Result<(), ReadError> {
+        let state = find_readable_slot(&mut self.slots, slot)?;
+        let commit_lsn = state.log.commit_lsn.min(state.durable_lsn);
+        let has_record = position.lsn <= state.durable_lsn
+            && state.log.history.find_epoch(position.lsn) == Some(position.epoch);
+        if position.lsn <= commit_lsn || has_record {
+            Ok(())
+        } else {
+            Err(ReadError::Behind { commit_lsn })
+        }
+    }
+
+    /// The slot's other members.
+    pub fn get_peers(&self, slot: Slot) -> &[NodeId] {
+        self.slots.get(slot).map_or(&[], |state| &state.peers)
+    }
+
+    pub fn has_down_peer(&self, slot: Slot) -> bool {
+        self.get_peers(slot).iter().any(|peer| self.down_nodes.contains(peer))
     }
 
     /// Answers `ProbeLogs` for one slot.

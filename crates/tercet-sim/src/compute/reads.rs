@@ -52,6 +52,7 @@ impl ComputeProcess {
             context.read_clock(self.host),
             replicas,
             operation,
+            true,
             (slot, ticket),
         );
     }

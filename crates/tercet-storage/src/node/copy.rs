@@ -11,7 +11,7 @@ use tercet_log::{Record, Slot, Time};
 
 use super::StorageNode;
 use super::fragments::Destination;
-use super::read::measure_item;
+use super::response_writer::measure_item;
 
 /// A request is ended and installed at this many compaction steps, because its slots hold streamed
 /// records. On a full disk, it is ended at this share of a step.

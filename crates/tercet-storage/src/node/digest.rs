@@ -1,24 +1,20 @@
 //! Digests of a slot's contents, which reveal differences that checksums cannot.
 //!
-//! Replicas fold effects at different times, so a digest covers values, not their encoding. A busy
-//! slot is never at one LSN on two replicas, so a digest has buckets by key hash, and a comparison
+//! A busy slot is never at one LSN on two replicas, so a digest has buckets by key hash, and a comparison
 //! skips the buckets written between the two LSNs.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
-use tercet_data::effect::{Effect, EffectClass, EffectEncoder, Opcode, decode_effects};
-use tercet_data::stream::StreamId;
-use tercet_data::{EffectError, KeyHasher, SlotTable, ValueView};
-use tercet_engine::Selection;
+use tercet_data::effect::{DigestBuilder, DigestScope, EffectClass, decode_effects};
 use tercet_engine::fs::FileSystem;
-use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadRequest, ReadTarget};
+use tercet_log::message::{
+    ReadClass, ReadItem, ReadOperation, ReadRequest, ReadSelection, ReadTarget,
+};
 use tercet_log::{Lsn, Slot};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::StorageNode;
-use super::read::admit_unchecked_scan;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotDigest {
@@ -27,116 +23,8 @@ pub struct SlotDigest {
     buckets: BTreeMap<u8, u64>,
 }
 
-/// Only digests of one scope are comparable.
-#[derive(Clone, Copy, PartialEq)]
-pub enum DigestScope {
-    /// What cluster version 4 compares: of a stream's consumer groups, only the names.
-    WithoutConsumers,
-    Complete,
-}
-
 fn select_bucket(key_hash: u64) -> u8 {
     (key_hash >> 56) as u8
-}
-
-/// Consumes the effects of a scan. Member updates are hashed as they pass, so a large sorted set
-/// needs no memory.
-struct DigestBuilder {
-    scope: DigestScope,
-    buckets: BTreeMap<u8, u64>,
-    key: Option<(u64, Vec<u8>)>,
-    /// Holds the result of the current key's replacement and deltas.
-    table: SlotTable,
-    /// The hashes of that value's members, which member updates can supersede.
-    base_members: BTreeMap<Vec<u8>, u64>,
-}
-
-impl DigestBuilder {
-    fn new(hasher: KeyHasher, scope: DigestScope) -> Self {
-        let (buckets, key, base_members) = Default::default();
-        Self { scope, buckets, key, table: SlotTable::new(hasher), base_members }
-    }
-
-    fn add_hash(&mut self, key_hash: u64, hash: u64) {
-        let sum = self.buckets.entry(select_bucket(key_hash)).or_default();
-        *sum = sum.wrapping_add(hash);
-    }
-
-    fn add_effects(&mut self, effects: &[u8]) -> Result<(), EffectError> {
-        decode_effects(effects).try_for_each(|effect| self.add_effect(effect?))
-    }
-
-    fn add_effect(&mut self, effect: Effect<'_>) -> Result<(), EffectError> {
-        if self.key.as_ref().is_none_or(|(_, key)| key != effect.key) {
-            self.finish_key();
-            self.key = Some((effect.key_hash, effect.key.to_vec()));
-        }
-        let Some(member) = effect.member else { return self.table.apply_effect(effect) };
-        self.hash_base_value();
-        self.base_members.remove(member);
-        if effect.opcode != Opcode::RemoveMember {
-            self.add_hash(effect.key_hash, xxh3_64(effect.encoded));
-        }
-        Ok(())
-    }
-
-    /// Moves the value out of `table`. Each member is hashed as the update that would add it.
-    fn hash_base_value(&mut self) {
-        let Some((key_hash, ref key)) = self.key else { return };
-        let mut unused_effects = Vec::new();
-        let mut transaction = self.table.begin(0, &mut unused_effects);
-        let Ok(Some(metadata)) = transaction.get_metadata(key) else { return };
-        let mut hash = key_hash ^ metadata.deadline_ms.unwrap_or(0);
-        let mut add_bytes = |bytes: &[u8]| hash = xxh3_64_with_seed(bytes, hash);
-        add_bytes(metadata.value_type.name().as_bytes());
-        let mut encoded = Vec::new();
-        let mut add_member = |member: &[u8], encode: &dyn Fn(&mut EffectEncoder<'_>)| {
-            encoded.clear();
-            encode(&mut EffectEncoder::new(&mut encoded, key_hash, key));
-            self.base_members.insert(member.to_vec(), xxh3_64(&encoded));
-        };
-        match transaction.get_value(key).ok().flatten().expect("the key has metadata") {
-            ValueView::String(value) => add_bytes(value),
-            ValueView::List(list) => list.iter().for_each(add_bytes),
-            ValueView::Hash(map) => map.iter().for_each(|(field, value)| {
-                add_member(field, &|encoder| {
-                    encoder.set_field(field, value, map.get_deadline(field))
-                });
-            }),
-            ValueView::Set(set) => set
-                .iter()
-                .for_each(|member| add_member(member, &|encoder| encoder.add_member(member))),
-            ValueView::SortedSet(set) => set.iter().for_each(|(member, score)| {
-                add_member(member, &|encoder| encoder.set_score(member, score));
-            }),
-            ValueView::Stream(stream) => {
-                for entry in stream.iter_from(StreamId::default()) {
-                    add_bytes(&entry.id.milliseconds.to_le_bytes());
-                    add_bytes(&entry.id.sequence.to_le_bytes());
-                    entry
-                        .iter_fields()
-                        .flat_map(|(field, value)| [field, value])
-                        .for_each(&mut add_bytes);
-                }
-                match self.scope {
-                    DigestScope::Complete => stream.encode_groups_as_deltas(add_bytes),
-                    _ => stream.get_groups().keys().for_each(|name| add_bytes(name)),
-                }
-            }
-        }
-        transaction.delete(key).expect("the key is resident");
-        drop(transaction);
-        self.table.take_garbage();
-        self.add_hash(key_hash, hash);
-    }
-
-    fn finish_key(&mut self) {
-        self.hash_base_value();
-        if let Some((key_hash, _)) = self.key.take() {
-            let hashes = std::mem::take(&mut self.base_members).into_values();
-            self.add_hash(key_hash, hashes.fold(0, u64::wrapping_add));
-        }
-    }
 }
 
 impl<F: FileSystem> StorageNode<F> {
@@ -165,28 +53,39 @@ impl<F: FileSystem> StorageNode<F> {
         scope: DigestScope,
         pace: &mut dyn FnMut(usize),
     ) -> Option<SlotDigest> {
-        let (mut builder, mut snapshot_lsn) = (DigestBuilder::new(self.hasher, scope), None);
+        let mut builder = DigestBuilder::new(scope, 0..=u64::MAX);
+        let (mut buckets, mut snapshot_lsn) = (BTreeMap::<u8, u64>::new(), None);
         let target = ReadTarget { slot, owner_epoch: None, min_lsn: 0 };
-        let scan = admit_unchecked_scan(&mut self.lock_replica(), &target, Selection::ALL).ok()?;
-        let mut visit_item = |item| match item {
-            ReadItem::Effects { effects, .. } => {
-                pace(effects.len());
-                let result = builder.add_effects(&effects);
-                result
-                    .inspect_err(|error| tracing::error!(slot, %error, "cannot compute a digest"))
-                    .ok()
+        let commit_lsn = self.lock_replica().admit_read(&target).ok()?;
+        let selection = ReadSelection::ALL;
+        let scan = self.build_scan(slot, commit_lsn, &selection);
+        let mut visit_item = |item| {
+            match item {
+                ReadItem::Effects { effects, .. } => {
+                    pace(effects.len());
+                    let result = builder.add_effects(&effects);
+                    result
+                        .inspect_err(
+                            |error| tracing::error!(slot, %error, "cannot compute a digest"),
+                        )
+                        .ok()?;
+                }
+                ReadItem::SnapshotEnd { lsn, .. } => {
+                    builder.finish_key();
+                    snapshot_lsn = Some(lsn);
+                }
+                _ => return None,
             }
-            ReadItem::SnapshotEnd { lsn, .. } => {
-                snapshot_lsn = Some(lsn);
-                Some(())
+            for (key_hash, digest) in builder.drain_digests() {
+                let sum = buckets.entry(select_bucket(key_hash)).or_default();
+                *sum = sum.wrapping_add(digest);
             }
-            _ => None,
+            Some(())
         };
         let emit =
             &mut |item| visit_item(item).map_or(ControlFlow::Break(()), ControlFlow::Continue);
         self.engine.create_scanner(Default::default()).scan(scan, emit).ok()?;
-        builder.finish_key();
-        Some(SlotDigest { lsn: snapshot_lsn?, buckets: builder.buckets })
+        Some(SlotDigest { lsn: snapshot_lsn?, buckets })
     }
 
     /// Returns whether two digests of `slot` agree, or `None` if this replica's log lacks records
@@ -244,6 +143,8 @@ mod tests {
     use std::sync::Arc;
 
     use tercet_cluster::{ClusterId, Owner, Placement, Topology};
+    use tercet_data::KeyHasher;
+    use tercet_data::effect::EffectEncoder;
     use tercet_log::durable::LogWrite;
     use tercet_log::{
         Epoch, Incarnation, NodeId, Record, RecordHeader, RecordKind, SlotRange, Time,
@@ -317,41 +218,5 @@ mod tests {
                 |request: &ReadRequest| matches!(request.operation, ReadOperation::Scan { .. });
             assert_eq!(requests.iter().any(is_scan), expected);
         }
-    }
-
-    fn compute_buckets(effects: &[u8]) -> BTreeMap<u8, u64> {
-        let mut builder = DigestBuilder::new(KeyHasher::new(1), DigestScope::Complete);
-        builder.add_effects(effects).unwrap();
-        builder.finish_key();
-        builder.buckets
-    }
-
-    #[test]
-    fn digest_depends_on_value_and_not_on_encoding() {
-        let hasher = KeyHasher::new(1);
-        let encode_updates = |score| {
-            let mut effects = Vec::new();
-            let mut encoder = EffectEncoder::new(&mut effects, hasher.hash_key(b"key"), b"key");
-            encoder.put_empty_value(Opcode::PutSortedSet, None);
-            encoder.set_score(b"kept", 1.0);
-            encoder.set_score(b"changed", score);
-            effects
-        };
-        let (mut table, mut source_effects, mut packed) =
-            (SlotTable::new(hasher), Vec::new(), Vec::new());
-        for member in [b"kept".as_slice(), b"changed", b"removed"] {
-            table
-                .begin(0, &mut source_effects)
-                .write_sorted_set(b"source")
-                .unwrap()
-                .insert(member, 1.0);
-        }
-        table.begin(0, &mut packed).copy(b"source", b"key").unwrap();
-        let mut encoder = EffectEncoder::new(&mut packed, hasher.hash_key(b"key"), b"key");
-        encoder.set_score(b"changed", 2.0);
-        encoder.remove_member(b"removed");
-
-        assert_eq!(compute_buckets(&packed), compute_buckets(&encode_updates(2.0)));
-        assert_ne!(compute_buckets(&packed), compute_buckets(&encode_updates(3.0)));
     }
 }

@@ -11,7 +11,9 @@ mod read;
 mod recovery;
 #[cfg(test)]
 mod recovery_tests;
+mod response_writer;
 mod spare_file;
+mod verified_scan;
 mod volatile_mark;
 
 use std::collections::BTreeMap;
@@ -20,12 +22,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 pub use batch::{BatchOutcome, BatchWriter};
 pub use copy::CopyReceiver;
-pub use digest::{DigestScope, SlotDigest};
+pub use digest::SlotDigest;
 pub use fragments::{FragmentAssembler, FragmentError};
 use parking_lot::{Mutex, MutexGuard};
 pub use recovery::RecoveredDisk;
 use tercet_cluster::{StorageReport, Topology};
 use tercet_data::KeyHasher;
+pub use tercet_data::effect::DigestScope;
 use tercet_engine::fs::FileSystem;
 use tercet_engine::{Engine, EngineConfig, RecordFile, StagedSnapshot};
 use tercet_log::durable::LogState;
@@ -36,6 +39,7 @@ use tercet_log::replica::{
 };
 use tercet_log::{NodeId, SlotRange, Time};
 use tercet_wire::ClusterVersion;
+pub use verified_scan::PeerReader;
 pub use volatile_mark::{MarkStore, VolatileMark};
 
 use self::batch::BatchTimer;

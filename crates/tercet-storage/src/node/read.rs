@@ -1,65 +1,19 @@
 //! `Fetch`, `Scan` and `ReadLog`.
 
 use std::collections::BTreeMap;
-use std::mem;
 use std::ops::ControlFlow;
 
 use tercet_engine::fs::FileSystem;
-use tercet_engine::{EngineError, Fetch, Pacer, ScanRequest, Scanner, Selection};
+use tercet_engine::{Fetch, Pacer, ScanRequest, Selection};
 use tercet_log::message::{
-    READ_RESPONSE_BYTES, ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadTarget,
+    ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadSelection, ReadTarget,
     RejectionReason,
 };
 use tercet_log::replica::Replica;
 use tercet_log::{Lsn, NodeId, Record, RecordBatch, Slot, Time};
 
-use super::StorageNode;
-
-const ITEM_OVERHEAD_BYTES: usize = 32;
-
-/// Groups items into responses.
-struct ResponseWriter<'a> {
-    request_id: u64,
-    items: Vec<ReadItem>,
-    item_bytes: usize,
-    is_cancelled: bool,
-    send: &'a mut dyn FnMut(ReadResponse) -> ControlFlow<()>,
-}
-
-impl ResponseWriter<'_> {
-    fn add_item(&mut self, item: ReadItem) -> ControlFlow<()> {
-        self.item_bytes += measure_item(&item);
-        self.items.push(item);
-        if self.item_bytes >= READ_RESPONSE_BYTES {
-            self.send_response(false);
-        }
-        if self.is_cancelled { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-    }
-
-    fn add_failure(&mut self, slot: Slot, error: ReadError) {
-        _ = self.add_item(ReadItem::Failed { slot, error });
-    }
-
-    fn send_response(&mut self, is_last: bool) {
-        let (request_id, items) = (self.request_id, mem::take(&mut self.items));
-        self.item_bytes = 0;
-        self.is_cancelled = self.is_cancelled
-            || (self.send)(ReadResponse { request_id, items, is_last, is_disk_slow: false })
-                .is_break();
-    }
-}
-
-/// The approximate encoded size of `item`.
-pub(super) fn measure_item(item: &ReadItem) -> usize {
-    ITEM_OVERHEAD_BYTES
-        + match item {
-            ReadItem::Effects { effects: bytes, .. } | ReadItem::LargeKey { key: bytes, .. } => {
-                bytes.len()
-            }
-            ReadItem::Records(batch) => batch.0.len(),
-            _ => 0,
-        }
-}
+use super::response_writer::ResponseWriter;
+use super::{PeerReader, StorageNode};
 
 impl<F: FileSystem> StorageNode<F> {
     /// Answers `request`, blocking on the disk and in `send`, which can cancel the rest.
@@ -80,7 +34,7 @@ impl<F: FileSystem> StorageNode<F> {
                 return;
             }
         }
-        self.serve_paced_read(request, Pacer::default(), send);
+        self.serve_paced_read(request, Pacer::default(), None, send);
     }
 
     /// Starts fetches without I/O. A result is `None` if its request needs
@@ -97,11 +51,13 @@ impl<F: FileSystem> StorageNode<F> {
             else {
                 return Ok(None);
             };
+            self.check_node(request.storage_node)?;
             let key_hash = self.hasher.hash_key(key);
             let selection = Selection::Key { key_hash, key, member_range };
-            let scan = self.admit_scan(&mut replica, request.storage_node, target, selection)?;
+            let scan = self.admit_scan(&mut replica, target, const { &ReadSelection::ALL })?;
             keys.push((target.slot, key_hash));
-            Ok(Some(ScanRequest { max_key_bytes, ..scan }))
+            let max_lsn = find_max_lsn(&request.operation, target);
+            Ok(Some(ScanRequest { selection, max_key_bytes, max_lsn, ..scan }))
         };
         let scans = Vec::from_iter(requests.into_iter().map(admit_fetch));
         drop(replica);
@@ -110,33 +66,37 @@ impl<F: FileSystem> StorageNode<F> {
         scans.into_iter().map(|scan| scan.map(start_fetch)).collect()
     }
 
-    /// Like `serve_read`. `pacer` can delay or cancel the work between two responses.
+    /// Like `serve_read`. `pacer` can delay or cancel the work between two responses. With `peers`,
+    /// the keys of a `Scan` or `Fetch` are confirmed by another replica.
     pub fn serve_paced_read(
         &self,
         request: &ReadRequest,
         pacer: Pacer,
+        peers: Option<&mut dyn PeerReader>,
         send: &mut dyn FnMut(ReadResponse) -> ControlFlow<()>,
     ) {
-        let ReadRequest { request_id, storage_node, .. } = *request;
-        let mut writer = ResponseWriter {
-            request_id,
-            items: Vec::new(),
-            item_bytes: 0,
-            is_cancelled: false,
-            send,
-        };
+        let ReadRequest { request_id, storage_node, ref operation, .. } = *request;
+        let mut writer = ResponseWriter::new(request_id, send);
         let mut scanner = self.engine.create_scanner(pacer.clone());
-        let mut read_slots = |targets: &[ReadTarget], selection, read_slot: &ReadSlot<F>| {
+        let read_slots = |targets: &[ReadTarget], selection: ReadSelection| {
+            if let Some(peers) = peers.filter(|_| storage_node == self.id)
+                && !matches!(operation, ReadOperation::ListLargeKeys { .. })
+            {
+                return self.scan_verified(targets, &selection, &mut scanner, peers, &mut writer);
+            }
             for target in targets {
-                let scan =
-                    self.admit_scan(&mut self.lock_replica(), storage_node, target, selection);
+                let scan = (self.check_node(storage_node))
+                    .and_then(|()| self.admit_scan(&mut self.lock_replica(), target, &selection));
                 let result = scan.and_then(|scan| {
-                    read_slot(&mut scanner, scan, &mut |item| writer.add_item(item)).map_err(
-                        |error| {
-                            writer.is_cancelled |= matches!(error, EngineError::Cancelled);
-                            convert_error(error)
-                        },
-                    )
+                    let scan = ScanRequest { max_lsn: find_max_lsn(operation, target), ..scan };
+                    let emit = &mut |item| writer.add_item(item);
+                    let result = match *operation {
+                        ReadOperation::ListLargeKeys { min_key_bytes, .. } => {
+                            scanner.list_large_keys(scan, min_key_bytes, emit)
+                        }
+                        _ => scanner.scan(scan, emit),
+                    };
+                    result.map_err(|error| writer.handle_error(error))
                 });
                 if let Err(error) = result {
                     writer.add_failure(target.slot, error);
@@ -146,23 +106,31 @@ impl<F: FileSystem> StorageNode<F> {
                 }
             }
         };
-        match request.operation {
-            ReadOperation::Fetch { target, ref key, member_range, max_key_bytes } => {
-                let selection =
-                    Selection::Key { key_hash: self.hasher.hash_key(key), key, member_range };
-                read_slots(&[target], selection, &move |scanner, scan, emit| {
-                    scanner.scan(ScanRequest { max_key_bytes, ..scan }, emit)
-                });
+        match *operation {
+            ReadOperation::Fetch { target, ref key, member_range: range, max_key_bytes } => {
+                read_slots(
+                    &[target],
+                    ReadSelection { key: Some(key.clone()), range, max_key_bytes },
+                );
             }
-            ReadOperation::Scan { ref targets, hash_range, max_key_bytes } => {
-                read_slots(targets, Selection::Range(hash_range), &move |scanner, scan, emit| {
-                    scanner.scan(ScanRequest { max_key_bytes, ..scan }, emit)
-                });
+            ReadOperation::Scan { ref targets, hash_range: range, max_key_bytes } => {
+                read_slots(targets, ReadSelection { key: None, range, max_key_bytes });
             }
-            ReadOperation::ListLargeKeys { ref targets, min_key_bytes } => {
-                read_slots(targets, Selection::ALL, &move |scanner, scan, emit| {
-                    scanner.list_large_keys(scan, min_key_bytes, emit)
-                });
+            ReadOperation::ListLargeKeys { ref targets, .. } => {
+                read_slots(targets, ReadSelection::ALL)
+            }
+            ReadOperation::ReadDigests { ref positions, ref selection } => {
+                for &position in positions {
+                    let result = self.check_node(storage_node).and_then(|()| {
+                        self.send_digests(position, selection, &mut scanner, &mut writer)
+                    });
+                    if let Err(error) = result {
+                        writer.add_failure(position.0, error);
+                    }
+                    if writer.is_cancelled {
+                        return;
+                    }
+                }
             }
             ReadOperation::ReadLog { ref starts, committed_only } => {
                 self.read_logs(storage_node, starts, committed_only, &pacer, &mut writer);
@@ -212,16 +180,37 @@ impl<F: FileSystem> StorageNode<F> {
         if storage_node == self.id { Ok(()) } else { Err(RejectionReason::Unavailable.into()) }
     }
 
-    fn admit_scan<'a>(
+    pub(super) fn admit_scan<'a>(
         &self,
         replica: &mut Replica,
-        storage_node: NodeId,
         target: &ReadTarget,
-        selection: Selection<'a>,
+        selection: &'a ReadSelection,
     ) -> Result<ScanRequest<'a>, ReadError> {
-        self.check_node(storage_node)?;
-        let scan = admit_unchecked_scan(replica, target, selection)?;
+        let scan = self.build_scan(target.slot, replica.admit_read(target)?, selection);
         if replica.is_disputed(target.slot) { Err(ReadError::Unreadable) } else { Ok(scan) }
+    }
+
+    pub(super) fn build_scan<'a>(
+        &self,
+        slot: Slot,
+        commit_lsn: Lsn,
+        selection: &'a ReadSelection,
+    ) -> ScanRequest<'a> {
+        let ReadSelection { ref key, range, max_key_bytes } = *selection;
+        let selection = key.as_ref().map_or(Selection::Range(range), |key| Selection::Key {
+            key_hash: self.hasher.hash_key(key),
+            key,
+            member_range: range,
+        });
+        // Requiring `commit_lsn` detects a slot that was dropped since the admission.
+        ScanRequest {
+            slot,
+            commit_lsn,
+            min_lsn: commit_lsn,
+            max_lsn: Lsn::MAX,
+            selection,
+            max_key_bytes,
+        }
     }
 
     fn read_witnessed_records(
@@ -273,29 +262,11 @@ impl<F: FileSystem> StorageNode<F> {
     }
 }
 
-/// Admits a scan even if the slot is disputed.
-pub(super) fn admit_unchecked_scan<'a>(
-    replica: &mut Replica,
-    target: &ReadTarget,
-    selection: Selection<'a>,
-) -> Result<ScanRequest<'a>, ReadError> {
-    let commit_lsn = replica.admit_read(target)?;
-    // Requiring `commit_lsn` detects a slot that was dropped since the admission.
-    let min_lsn = target.min_lsn.max(commit_lsn);
-    Ok(ScanRequest { slot: target.slot, commit_lsn, min_lsn, selection, max_key_bytes: None })
-}
-
-type ReadSlot<F> = dyn Fn(
-    &mut Scanner<F>,
-    ScanRequest<'_>,
-    &mut dyn FnMut(ReadItem) -> ControlFlow<()>,
-) -> Result<(), EngineError>;
-
-fn convert_error(error: EngineError) -> ReadError {
-    match error {
-        EngineError::Behind { commit_lsn, .. } => return ReadError::Behind { commit_lsn },
-        EngineError::Cancelled => {}
-        _ => tracing::error!(%error, "a read failed"),
+/// The reader of a bounded fetch compares the answers of two replicas, so they must be of one LSN.
+fn find_max_lsn(operation: &ReadOperation, target: &ReadTarget) -> Lsn {
+    if operation.is_bounded_fetch() && target.owner_epoch.is_some() {
+        target.min_lsn
+    } else {
+        Lsn::MAX
     }
-    ReadError::Unreadable
 }

@@ -159,6 +159,10 @@ impl DiskScheduler {
         self.overload_end_time = now + OVERLOAD_DURATION;
     }
 
+    pub fn is_overloaded(&self, now: Time) -> bool {
+        now < self.overload_end_time
+    }
+
     fn charge_operations(&mut self, count: usize, now: Time) {
         if let Some(rate) = self.operation_limit.get_rate(now) {
             self.operation_clock.charge_shared_units(count, rate, now);
@@ -205,7 +209,7 @@ impl DiskScheduler {
     pub fn poll_transfer(&mut self, flow: Flow, byte_count: usize, now: Time) -> Option<Duration> {
         let ((index, class), (mut floor, limit)) =
             (flow.get_index_and_class(), self.get_rates(flow));
-        if flow == Flow::Read(ReadClass::Recovery) && now < self.overload_end_time {
+        if flow == Flow::Read(ReadClass::Recovery) && self.is_overloaded(now) {
             floor = floor.max(OVERLOAD_RECOVERY_FLOOR);
         }
         let spare_rate = self.spare_rate.poll_rate(now);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tercet_log::{NodeId, Slot};
@@ -87,10 +87,13 @@ pub(super) async fn watch_peers(server: Arc<Server>) {
             .filter(|&peer| peer != id)
             .collect();
         connections.retain(|peer, _| peers.contains(peer));
+        server.peer_links.lock().retain(|peer, _| peers.contains(peer));
         let mut is_isolated = !peers.is_empty();
         for peer in peers {
             let result = check_lag(&server, peer, connections.remove(&peer));
+            let start_time = Instant::now();
             let result = timeout(PEER_TIMEOUT, result).await;
+            server.peer_links.lock().entry(peer).or_default().latency = start_time.elapsed();
             is_isolated &= !matches!(result, Ok(Ok(_)));
             match result {
                 Ok(Ok((connection, false))) => _ = connections.insert(peer, connection),

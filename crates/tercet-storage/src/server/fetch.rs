@@ -211,10 +211,15 @@ impl FetchTask {
             }
             _ = tokio::task::spawn_blocking(move || {
                 let mut items = Vec::new();
-                server.node.serve_paced_read(&job.request, Pacer::default(), &mut |response| {
-                    items.extend(response.items);
-                    ControlFlow::Continue(())
-                });
+                server.node.serve_paced_read(
+                    &job.request,
+                    Pacer::default(),
+                    None,
+                    &mut |response| {
+                        items.extend(response.items);
+                        ControlFlow::Continue(())
+                    },
+                );
                 job.send_items(items);
             })
             .await;

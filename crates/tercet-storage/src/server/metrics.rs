@@ -35,7 +35,8 @@ impl Metrics {
             ReadOperation::Fetch { .. } => self.fetches.inc(),
             ReadOperation::GrantResponses { .. }
             | ReadOperation::ReadClock
-            | ReadOperation::Echo { .. } => return,
+            | ReadOperation::Echo { .. }
+            | ReadOperation::ReadDigests { .. } => return,
             ReadOperation::Scan { .. } | ReadOperation::ListLargeKeys { .. } => self.scans.inc(),
             ReadOperation::ReadLog { .. }
             | ReadOperation::ReadLogAndWitnessLog { .. }

@@ -20,13 +20,14 @@ mod golden_tests;
 mod lease;
 mod mark_file;
 mod metrics;
+mod peer_reader;
 mod read;
 mod readiness;
 mod scrub;
 mod silent_owners;
 mod throttle;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -73,6 +74,7 @@ struct Server {
     report_requested: Notify,
     /// The slots whose digests are compared again soon.
     suspect_slots: Mutex<BTreeSet<Slot>>,
+    peer_links: Mutex<BTreeMap<NodeId, peer_reader::PeerLink>>,
     contacts: Mutex<readiness::Contacts>,
     fatal_errors: mpsc::Sender<EngineError>,
 }
@@ -146,6 +148,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
         catch_up_period: Mutex::default(),
         report_requested: Notify::new(),
         suspect_slots: Mutex::default(),
+        peer_links: Mutex::default(),
         contacts: Mutex::default(),
         fatal_errors,
         config,

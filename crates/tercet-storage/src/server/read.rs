@@ -7,15 +7,17 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tercet_cluster::CONFIRMED_READ_VERSION;
 use tercet_engine::Pacer;
 use tercet_engine::fs::count_slow_reads;
-use tercet_log::message::{ReadItem, ReadOperation, ReadRequest, ReadResponse};
+use tercet_log::message::{ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse};
 use tercet_net::clock::read_wall_clock_ms;
 use tercet_net::{Connection, Receiver, Sender};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
 use super::fetch::FetchJob;
+use super::peer_reader::PeerStreams;
 use super::{Server, read_clock};
 use crate::scheduler::Flow;
 
@@ -84,6 +86,19 @@ fn serve_stream(server: Arc<Server>, request: &ReadRequest, responses: mpsc::Sen
         return;
     }
     let ReadRequest { request_id, class, .. } = *request;
+    // While fetches are refused, a second read of each key would prolong the outage.
+    let is_overloaded = server.disk.lock_scheduler().is_overloaded(read_clock());
+    if is_overloaded && let ReadOperation::ReadDigests { positions, .. } = &request.operation {
+        let refuse_slot = |&(slot, _)| ReadItem::Failed { slot, error: ReadError::Overloaded };
+        let items = positions.iter().map(refuse_slot).collect();
+        _ = responses.blocking_send(ReadResponse {
+            request_id,
+            items,
+            is_last: true,
+            is_disk_slow: false,
+        });
+        return;
+    }
     let last_send_time = Arc::new(Mutex::new(Instant::now()));
     // The thread's earlier streams can be of any age.
     let initial_count = count_slow_reads();
@@ -113,12 +128,19 @@ fn serve_stream(server: Arc<Server>, request: &ReadRequest, responses: mpsc::Sen
             if report_progress() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         }
     });
-    server.node.serve_paced_read(request, pacer, &mut |response| {
-        let result =
-            responses.blocking_send(ReadResponse { is_disk_slow: is_disk_slow(), ..response });
-        *last_send_time.lock() = Instant::now();
-        result.map_or(ControlFlow::Break(()), ControlFlow::Continue)
-    });
+    let mut peers = PeerStreams::new(&server, class, pacer.clone());
+    let needs_peers = server.network.get_cluster_version() >= CONFIRMED_READ_VERSION;
+    server.node.serve_paced_read(
+        request,
+        pacer,
+        needs_peers.then_some(&mut peers),
+        &mut |response| {
+            let result =
+                responses.blocking_send(ReadResponse { is_disk_slow: is_disk_slow(), ..response });
+            *last_send_time.lock() = Instant::now();
+            result.map_or(ControlFlow::Break(()), ControlFlow::Continue)
+        },
+    );
 }
 
 async fn send_responses(

@@ -1,12 +1,16 @@
 //! Replicas whose contents differ under valid checksums, as after a fault of a machine's memory.
 
 use crc_fast::crc32_iscsi;
-use tercet_log::Record;
+use tercet_log::message::{ReadItem, ReadOperation, ReadTarget};
+use tercet_log::{HashRange, Record, Slot};
 use tercet_testkit::expect_known_failure;
 
 use super::*;
+use crate::wire::WireClient;
 
 const FRAME_HEADER_LENGTH: usize = 32;
+/// The slot of the key `gold`.
+const GOLD_SLOT: Slot = 7616;
 
 fn find_bytes(data: &[u8], pattern: &[u8]) -> Option<usize> {
     data.windows(pattern.len()).position(|window| window == pattern)
@@ -97,16 +101,53 @@ fn slot_with_three_different_replicas_is_not_served() {
     assert!(reply.as_error().is_some(), "{reply:?}");
 }
 
-/// A load reads one replica.
+/// Returns the effects that `node` supplies for a load of `gold`'s slot, also if it then fails.
+fn scan_slot(cluster: &Cluster, node: NodeIndex) -> Vec<u8> {
+    let targets = vec![ReadTarget { slot: GOLD_SLOT, owner_epoch: None, min_lsn: 0 }];
+    let operation =
+        ReadOperation::Scan { targets, hash_range: HashRange::ALL, max_key_bytes: Some(1 << 20) };
+    let wire = WireClient::connect(cluster);
+    let items = wire.read_items(&wire.read_topology(), &cluster.node(node).address, operation);
+    let get_effects = |item| match item {
+        ReadItem::Effects { effects, .. } => Some(effects),
+        _ => None,
+    };
+    items.into_iter().filter_map(get_effects).flatten().collect()
+}
+
 #[test]
-fn difference_is_served_until_the_scrubber_finds_it() {
+fn three_differing_replicas_are_not_served_before_the_scrubber_runs() {
     let (mut cluster, nodes) = start_changed_cluster("1000-coins", b"98", false);
-    for &node in &nodes {
-        wait_until_ready(&cluster, node);
-    }
+    nodes.iter().for_each(|&node| wait_until_ready(&cluster, node));
+    restart_compute_node(&mut cluster);
+    let reply = cluster.connect().connect_to_owner("gold").unwrap().call(["GET", "gold"]);
+    assert!(reply.as_error().is_some(), "{reply:?}");
+}
+
+#[test]
+fn difference_is_not_served_while_a_zone_is_down() {
+    let (mut cluster, nodes) = start_changed_cluster("1000-coins", b"98", false);
+    nodes.iter().for_each(|&node| wait_until_ready(&cluster, node));
     cluster.kill(nodes[2]);
+    let wire = WireClient::connect(&cluster);
+    wait_until("the node is recorded as down", DEFAULT_TIMEOUT, || {
+        wire.read_topology().storage_nodes.values().any(|node| node.is_down)
+    });
     restart_compute_node(&mut cluster);
     let reply = cluster.connect().call_until_success(["GET", "gold"]);
     let is_written_value = reply.as_bytes().is_some_and(|value| value == b"1000-coins");
     expect_known_failure(is_written_value.then_some(()).ok_or(format!("GET returned {reply:?}")));
+}
+
+#[test]
+fn differing_replica_is_outvoted_and_repaired_without_the_scrubber() {
+    let (mut cluster, nodes) = start_changed_cluster("1000-coins", b"9", false);
+    nodes.iter().for_each(|&node| wait_until_ready(&cluster, node));
+    assert_eq!(find_bytes(&scan_slot(&cluster, nodes[0]), b"9000-coins"), None);
+    for &node in &nodes[1..] {
+        assert!(find_bytes(&scan_slot(&cluster, node), b"1000-coins").is_some());
+    }
+    restart_compute_node(&mut cluster);
+    assert_eq!(cluster.connect().call_until_success(["GET", "gold"]), "1000-coins".into());
+    wait_for_metric(&cluster, nodes[0], "repaired_slots_total", 1);
 }

@@ -44,27 +44,40 @@ impl WireClient {
         })
     }
 
+    pub fn read_items(
+        &self,
+        topology: &Topology,
+        address: &str,
+        operation: ReadOperation,
+    ) -> Vec<ReadItem> {
+        let storage_node = find_storage_node(topology, address);
+        let request =
+            ReadRequest { request_id: 0, storage_node, class: ReadClass::Demand, operation };
+        self.run(async {
+            let mut connection = self.network.connect(address, Service::UrgentRead).await.unwrap();
+            connection.send(&request).await.unwrap();
+            let mut items = Vec::new();
+            loop {
+                let response: ReadResponse = connection.receive().await.unwrap();
+                items.extend(response.items);
+                if response.is_last {
+                    return items;
+                }
+            }
+        })
+    }
+
     /// Whether the replica refuses a read of the owner that `topology` names.
     pub fn is_fenced(&self, topology: &Topology, address: &str, slot: Slot) -> bool {
         let owner_epoch = Some(topology.slots.get(slot).unwrap().assigned_owner.epoch);
-        let request = ReadRequest {
-            request_id: 0,
-            storage_node: find_storage_node(topology, address),
-            class: ReadClass::Demand,
-            operation: ReadOperation::Fetch {
-                target: ReadTarget { slot, owner_epoch, min_lsn: 0 },
-                key: Bytes::new(),
-                member_range: HashRange::ALL,
-                max_key_bytes: Some(0),
-            },
+        let operation = ReadOperation::Fetch {
+            target: ReadTarget { slot, owner_epoch, min_lsn: 0 },
+            key: Bytes::new(),
+            member_range: HashRange::ALL,
+            max_key_bytes: Some(0),
         };
-        let response: ReadResponse = self.run(async {
-            let mut connection = self.network.connect(address, Service::UrgentRead).await.unwrap();
-            connection.send(&request).await.unwrap();
-            connection.receive().await.unwrap()
-        });
         matches!(
-            response.items[..],
+            self.read_items(topology, address, operation)[..],
             [ReadItem::Failed {
                 error: ReadError::Rejected(RejectionReason::StaleEpoch { .. }),
                 ..

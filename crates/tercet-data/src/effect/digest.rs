@@ -1,0 +1,183 @@
+//! Digests of keys. Replicas fold effects at different times, so a digest covers a key's value, and
+//! not its encoding.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::apply::apply_effect;
+use super::{Effect, EffectEncoder, EffectError, Opcode, decode_effects};
+use crate::entry::Entry;
+use crate::stream::StreamId;
+use crate::{ValueView, hash_member};
+
+/// Only digests of one scope are comparable.
+#[derive(Clone, Copy, PartialEq)]
+pub enum DigestScope {
+    /// What cluster version 4 compares: of a stream's consumer groups, only the names.
+    WithoutConsumers,
+    Complete,
+}
+
+/// Consumes the effects of a scan or a fetch. Member updates are hashed as they pass, so a large
+/// sorted set needs no memory.
+pub struct DigestBuilder {
+    scope: DigestScope,
+    /// A packed value also has other members, whose updates the read omits.
+    member_range: RangeInclusive<u64>,
+    /// `None` between keys.
+    key_hash: Option<u64>,
+    key: Vec<u8>,
+    digest: u64,
+    /// The result of the current key's replacement and deltas.
+    value: Option<Entry>,
+    /// The hashes of that value's members, which member updates can supersede.
+    base_members: BTreeMap<Vec<u8>, u64>,
+    scratch: Vec<u8>,
+    finished_keys: Vec<(u64, u64)>,
+}
+
+impl DigestBuilder {
+    pub fn new(scope: DigestScope, member_range: RangeInclusive<u64>) -> Self {
+        let (key_hash, key, digest, value, base_members, scratch, finished_keys) =
+            Default::default();
+        Self {
+            scope,
+            member_range,
+            key_hash,
+            key,
+            digest,
+            value,
+            base_members,
+            scratch,
+            finished_keys,
+        }
+    }
+
+    pub fn add_effects(&mut self, effects: &[u8]) -> Result<(), EffectError> {
+        decode_effects(effects).try_for_each(|effect| self.add_effect(effect?))
+    }
+
+    /// Ends the current key, if there is one. The first effect of another key does so too.
+    pub fn finish_key(&mut self) {
+        self.hash_value(false);
+        if let Some(key_hash) = self.key_hash.take() {
+            let hashes = std::mem::take(&mut self.base_members).into_values();
+            self.finished_keys.push((key_hash, hashes.fold(self.digest, u64::wrapping_add)));
+        }
+    }
+
+    /// Removes the hash and the digest of each key that has ended.
+    pub fn drain_digests(&mut self) -> impl Iterator<Item = (u64, u64)> {
+        self.finished_keys.drain(..)
+    }
+
+    fn add_effect(&mut self, effect: Effect<'_>) -> Result<(), EffectError> {
+        if self.key_hash.is_none() || self.key != effect.key {
+            self.finish_key();
+            (self.key_hash, self.digest) = (Some(effect.key_hash), 0);
+            effect.key.clone_into(&mut self.key);
+        }
+        let Some(member) = effect.member else { return apply_effect(&mut self.value, effect) };
+        self.hash_value(true);
+        self.base_members.remove(member);
+        if effect.opcode != Opcode::RemoveMember {
+            self.digest = self.digest.wrapping_add(xxh3_64(effect.encoded));
+        }
+        Ok(())
+    }
+
+    /// Consumes `value`. Each member is hashed as the update that would add it.
+    fn hash_value(&mut self, has_member_updates: bool) {
+        let (Some(key_hash), Some(value)) = (self.key_hash, self.value.take()) else { return };
+        let mut hash = key_hash ^ value.deadline_ms().unwrap_or(0);
+        let mut add_bytes = |bytes: &[u8]| hash = xxh3_64_with_seed(bytes, hash);
+        add_bytes(value.value_type().name().as_bytes());
+        let has_all_members = self.member_range == (0..=u64::MAX);
+        let mut add_member = |member: &[u8], encode: &dyn Fn(&mut EffectEncoder<'_>)| {
+            if !has_all_members && !self.member_range.contains(&hash_member(key_hash, member)) {
+                return;
+            }
+            self.scratch.clear();
+            encode(&mut EffectEncoder::new(&mut self.scratch, key_hash, &self.key));
+            if has_member_updates {
+                self.base_members.insert(member.to_vec(), xxh3_64(&self.scratch));
+            } else {
+                self.digest = self.digest.wrapping_add(xxh3_64(&self.scratch));
+            }
+        };
+        match value.view(&[]) {
+            ValueView::String(value) => add_bytes(value),
+            ValueView::List(list) => list.iter().for_each(add_bytes),
+            ValueView::Hash(map) => map.iter().for_each(|(field, value)| {
+                add_member(field, &|encoder| {
+                    encoder.set_field(field, value, map.get_deadline(field))
+                });
+            }),
+            ValueView::Set(set) => set
+                .iter()
+                .for_each(|member| add_member(member, &|encoder| encoder.add_member(member))),
+            ValueView::SortedSet(set) => set.iter().for_each(|(member, score)| {
+                add_member(member, &|encoder| encoder.set_score(member, score));
+            }),
+            ValueView::Stream(stream) => {
+                for entry in stream.iter_from(StreamId::default()) {
+                    add_bytes(&entry.id.milliseconds.to_le_bytes());
+                    add_bytes(&entry.id.sequence.to_le_bytes());
+                    entry
+                        .iter_fields()
+                        .flat_map(|(field, value)| [field, value])
+                        .for_each(&mut add_bytes);
+                }
+                match self.scope {
+                    DigestScope::Complete => stream.encode_groups_as_deltas(add_bytes),
+                    _ => stream.get_groups().keys().for_each(|name| add_bytes(name)),
+                }
+            }
+        }
+        self.digest = self.digest.wrapping_add(hash);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{KeyHasher, SlotTable};
+
+    fn compute_digests(effects: &[u8]) -> Vec<(u64, u64)> {
+        let mut builder = DigestBuilder::new(DigestScope::Complete, 0..=u64::MAX);
+        builder.add_effects(effects).unwrap();
+        builder.finish_key();
+        builder.drain_digests().collect()
+    }
+
+    #[test]
+    fn digest_depends_on_value_and_not_on_encoding() {
+        let hasher = KeyHasher::new(1);
+        let encode_updates = |score| {
+            let mut effects = Vec::new();
+            let mut encoder = EffectEncoder::new(&mut effects, hasher.hash_key(b"key"), b"key");
+            encoder.put_empty_value(Opcode::PutSortedSet, None);
+            encoder.set_score(b"kept", 1.0);
+            encoder.set_score(b"changed", score);
+            effects
+        };
+        let (mut table, mut source_effects, mut packed) =
+            (SlotTable::new(hasher), Vec::new(), Vec::new());
+        for member in [b"kept".as_slice(), b"changed", b"removed"] {
+            table
+                .begin(0, &mut source_effects)
+                .write_sorted_set(b"source")
+                .unwrap()
+                .insert(member, 1.0);
+        }
+        table.begin(0, &mut packed).copy(b"source", b"key").unwrap();
+        let mut encoder = EffectEncoder::new(&mut packed, hasher.hash_key(b"key"), b"key");
+        encoder.set_score(b"changed", 2.0);
+        encoder.remove_member(b"removed");
+
+        assert_eq!(compute_digests(&packed), compute_digests(&encode_updates(2.0)));
+        assert_ne!(compute_digests(&packed), compute_digests(&encode_updates(3.0)));
+    }
+}

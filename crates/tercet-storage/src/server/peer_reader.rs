@@ -1,0 +1,187 @@
+//! The connections on which peers confirm this node's scans.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::time::{Duration, Instant};
+
+use tercet_engine::Pacer;
+use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadRequest, ReadResponse};
+use tercet_log::{NodeId, Slot};
+use tercet_net::{Connection, Service};
+use tokio::runtime::Handle;
+use tokio::time::{sleep, timeout};
+
+use super::Server;
+use super::control::{ControlRequest, PEER_TIMEOUT};
+use crate::node::PeerReader;
+
+const MAX_IDLE_CONNECTION_COUNT: usize = 16;
+/// How often a stream that waits for a peer lets its own reader know that it works.
+const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A scan waits for one peer for [`PEER_TIMEOUT`] plus this multiple of its own time, so that a slow
+/// disk cannot delay the reads of the other replicas (I11).
+const MAX_WAIT_FACTOR: u32 = 4;
+/// A peer that has exceeded that time is asked last for this long.
+const SLOW_PEER_DURATION: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct PeerLink {
+    /// Of the last request for the peer's lag, which waits for its disk. From [`PEER_TIMEOUT`] on,
+    /// the peer is not asked for digests.
+    pub latency: Duration,
+    timeout_time: Option<Instant>,
+    idle_connections: Vec<Connection>,
+}
+
+struct PeerStream {
+    /// `Some` until it is sent.
+    request: Option<ReadRequest>,
+    /// `None` after the last response.
+    connection: Option<Connection>,
+    items: std::vec::IntoIter<ReadItem>,
+}
+
+/// It blocks, so it must be used on a pool thread.
+pub(super) struct PeerStreams<'a> {
+    server: &'a Server,
+    class: ReadClass,
+    pacer: Pacer,
+    streams: BTreeMap<NodeId, PeerStream>,
+    failed_peers: BTreeSet<NodeId>,
+    start_time: Instant,
+    wait_durations: BTreeMap<NodeId, Duration>,
+}
+
+impl<'a> PeerStreams<'a> {
+    pub fn new(server: &'a Server, class: ReadClass, pacer: Pacer) -> Self {
+        let (streams, failed_peers, wait_durations) = Default::default();
+        Self {
+            server,
+            class,
+            pacer,
+            streams,
+            failed_peers,
+            start_time: Instant::now(),
+            wait_durations,
+        }
+    }
+
+    fn get_remaining_wait(&self, peer: NodeId) -> Duration {
+        let own_time = self.start_time.elapsed().saturating_sub(self.wait_durations.values().sum());
+        let used_time = self.wait_durations.get(&peer).copied().unwrap_or_default();
+        (PEER_TIMEOUT + own_time * MAX_WAIT_FACTOR).saturating_sub(used_time)
+    }
+
+    /// Runs `exchange`, unless the stream's own reader disconnects first.
+    fn wait_for_peer<T>(&self, exchange: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        let report_progress = async {
+            while self.pacer.pace_work(0).is_ok() {
+                sleep(PROGRESS_CHECK_INTERVAL).await;
+            }
+        };
+        Handle::current().block_on(async {
+            tokio::select! {
+                biased;
+                result = exchange => result,
+                () = report_progress => Err(io::ErrorKind::Interrupted.into()),
+            }
+        })
+    }
+
+    /// Returns the connection with the first response.
+    async fn start_stream(&self, request: &ReadRequest) -> io::Result<(Connection, ReadResponse)> {
+        let peer = request.storage_node;
+        let exchange = async |mut connection: Connection| -> io::Result<_> {
+            timeout(PEER_TIMEOUT, connection.send(request)).await??;
+            let response = connection.receiver.receive_unless_silent(PEER_TIMEOUT).await?;
+            Ok((connection, response))
+        };
+        let pop_idle = || self.server.peer_links.lock().get_mut(&peer)?.idle_connections.pop();
+        while let Some(connection) = pop_idle() {
+            match exchange(connection).await {
+                // The peer may have restarted.
+                Err(error) if error.kind() != io::ErrorKind::TimedOut => {}
+                result => return result,
+            }
+        }
+        exchange(self.server.connect_to_peer(peer, Service::Read).await?).await
+    }
+
+    async fn receive_response(&self, peer: NodeId, stream: &mut PeerStream) -> io::Result<()> {
+        let (connection, response) = match stream.request.take() {
+            Some(request) => self.start_stream(&request).await?,
+            None => {
+                let mut connection =
+                    stream.connection.take().ok_or(io::ErrorKind::UnexpectedEof)?;
+                let response = connection.receiver.receive_unless_silent(PEER_TIMEOUT).await?;
+                (connection, response)
+            }
+        };
+        if response.is_disk_slow {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        stream.items = response.items.into_iter();
+        if !response.is_last {
+            stream.connection = Some(connection);
+            return Ok(());
+        }
+        let mut links = self.server.peer_links.lock();
+        let connections = &mut links.entry(peer).or_default().idle_connections;
+        connections.push(connection);
+        connections.truncate(MAX_IDLE_CONNECTION_COUNT);
+        Ok(())
+    }
+}
+
+impl PeerReader for PeerStreams<'_> {
+    fn sort_peers(&self, peers: &mut [NodeId]) {
+        let (links, now) = (self.server.peer_links.lock(), Instant::now());
+        let is_slow =
+            |link: &PeerLink| link.timeout_time.is_some_and(|time| now < time + SLOW_PEER_DURATION);
+        peers.sort_by_key(|peer| links.get(peer).map(|link| (is_slow(link), link.latency)));
+    }
+
+    fn send_request(&mut self, peer: NodeId, operation: ReadOperation) {
+        self.streams.remove(&peer);
+        let latency = self.server.peer_links.lock().get(&peer).map(|link| link.latency);
+        if !self.failed_peers.contains(&peer) && latency < Some(PEER_TIMEOUT) {
+            let request =
+                ReadRequest { request_id: 0, storage_node: peer, class: self.class, operation };
+            let stream =
+                PeerStream { request: Some(request), connection: None, items: Default::default() };
+            self.streams.insert(peer, stream);
+        }
+    }
+
+    fn receive_item(&mut self, peer: NodeId) -> Option<ReadItem> {
+        let mut stream = self.streams.remove(&peer)?;
+        while stream.items.len() == 0 {
+            let (wait_start, max_wait) = (Instant::now(), self.get_remaining_wait(peer));
+            let exchange = self.receive_response(peer, &mut stream);
+            let result = self.wait_for_peer(async { timeout(max_wait, exchange).await? });
+            *self.wait_durations.entry(peer).or_default() += wait_start.elapsed();
+            if let Err(error) = result {
+                tracing::debug!(%peer, %error, "a peer cannot confirm a scan");
+                self.failed_peers.insert(peer);
+                if error.kind() == io::ErrorKind::TimedOut {
+                    let link = PeerLink {
+                        latency: PEER_TIMEOUT,
+                        timeout_time: Some(wait_start),
+                        idle_connections: Vec::new(),
+                    };
+                    self.server.peer_links.lock().insert(peer, link);
+                }
+                return None;
+            }
+        }
+        self.streams.entry(peer).or_insert(stream).items.next()
+    }
+
+    fn report_difference(&mut self, slot: Slot, peer: NodeId) {
+        if self.server.suspect_slots.lock().insert(slot) {
+            tracing::error!(slot, %peer, "a scan found that the slot's contents differ from the peer's");
+            let request = ControlRequest::VerifySlot(slot);
+            _ = self.wait_for_peer(self.server.send_control_request(peer, None, &request));
+        }
+    }
+}
