@@ -179,13 +179,19 @@ impl Receiver {
             if let Some(message) = self.receive_buffered()? {
                 return Ok(message);
             }
-            // The buffer grows with the bytes received, not with the length that a frame declares.
-            self.buffer.reserve(MIN_READ_CAPACITY);
-            if self.reader.read_buf(&mut self.buffer).await? == 0 {
-                let kind = io::ErrorKind::UnexpectedEof;
-                return Err(io::Error::new(kind, "the peer closed the connection"));
-            }
+            self.fill_buffer().await?;
         }
+    }
+
+    /// Reads at least one byte. Cancellation-safe.
+    pub async fn fill_buffer(&mut self) -> io::Result<()> {
+        // The buffer grows with the bytes received, not with the length that a frame declares.
+        self.buffer.reserve(MIN_READ_CAPACITY);
+        if self.reader.read_buf(&mut self.buffer).await? == 0 {
+            let kind = io::ErrorKind::UnexpectedEof;
+            return Err(io::Error::new(kind, "the peer closed the connection"));
+        }
+        Ok(())
     }
 
     /// Like `receive`, but fails after a period of `timeout` in which no byte arrives.

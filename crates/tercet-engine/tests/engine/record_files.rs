@@ -78,3 +78,13 @@ fn record_file_counts_towards_a_flush_only_once_it_is_committed() {
     node.writer.write(&[LogWrite::Commit { slot: 1, lsn: 2 }]).unwrap();
     assert_eq!(node.engine.get_statistics().memtable_bytes, old_bytes + length);
 }
+
+#[test]
+fn checked_file_of_several_buffers_is_read_back() {
+    let fs = tercet_simdisk::SimulatedDisk::new(0).mount();
+    for length in [0, (4 << 20) - 16, (4 << 20) - 15, (8 << 20) - 16, 9_000_001] {
+        let expected = Vec::from_iter((0..length).map(|index| (index % 251) as u8));
+        tercet_engine::fs::write_checked_file(&fs, "name", &expected).unwrap();
+        assert!(tercet_engine::fs::read_checked_file(&fs, "name").unwrap() == Some(expected));
+    }
+}

@@ -10,6 +10,7 @@ use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadRequest, ReadR
 use tercet_log::{NodeId, Record};
 use tercet_net::clock::read_wall_clock_ms;
 use tercet_net::{Connection, Service};
+use tokio::sync::MutexGuard;
 use tokio::time::timeout;
 
 use super::{Server, read_clock};
@@ -22,6 +23,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A slot whose snapshot yields no data for this long gets a request of its own.
 const SLOW_SNAPSHOT_DELAY: Duration = Duration::from_secs(2);
+/// After this long, a claim's large response stops waiting for that of a peer that may be slow.
+const LARGE_RESPONSE_DELAY: Duration = Duration::from_secs(2);
 
 /// The most bytes of copied records that wait for the next WAL batch.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
@@ -119,8 +122,13 @@ async fn receive_copy(
     let mut data_time = Instant::now();
     let is_for_new_writes = node.lock_replica().is_copy_for_new_writes(id);
     loop {
-        let response: ReadResponse =
-            connection.receiver.receive_unless_silent(SILENCE_TIMEOUT).await?;
+        let (response, _permit) = match is_for_claim {
+            true => match receive_hedged_response(server, &mut connection).await? {
+                Some(result) => result,
+                None => return Ok(()),
+            },
+            false => (connection.receiver.receive_unless_silent(SILENCE_TIMEOUT).await?, None),
+        };
         let is_new = |item: &ReadItem| {
             let ReadItem::Records(batch) = item else { return false };
             Record::parse(&batch.0)
@@ -146,6 +154,28 @@ async fn receive_copy(
             data_time = Instant::now();
         }
     }
+}
+
+/// Both peers answer a claim's request, and receiving a record takes twice its size. So a large
+/// response first waits for any other one. Returns `None` if it has, since it may be a duplicate.
+async fn receive_hedged_response<'a>(
+    server: &'a Server,
+    connection: &mut Connection,
+) -> io::Result<Option<(ReadResponse, Option<MutexGuard<'a, ()>>)>> {
+    let receiver = &mut connection.receiver;
+    while receiver.count_buffered_bytes() < MAX_QUEUED_BYTES {
+        if let Some(response) = receiver.receive_buffered()? {
+            return Ok(Some((response, None)));
+        }
+        timeout(SILENCE_TIMEOUT, receiver.fill_buffer()).await??;
+    }
+    let permit = server.large_response_lock.try_lock().ok();
+    if permit.is_none()
+        && timeout(LARGE_RESPONSE_DELAY, server.large_response_lock.lock()).await.is_ok()
+    {
+        return Ok(None);
+    }
+    Ok(Some((receiver.receive_unless_silent(SILENCE_TIMEOUT).await?, permit)))
 }
 
 /// Keeps a copy from outrunning the WAL, and from delaying commits that do not wait for it.

@@ -71,6 +71,8 @@ struct Server {
     background: BackgroundState,
     disk: Arc<Disk>,
     catch_up_period: Mutex<copy::CatchUpPeriod>,
+    /// Held while a large response to a claim's copy request is received.
+    large_response_lock: tokio::sync::Mutex<()>,
     report_requested: Notify,
     /// The slots whose digests are compared again soon.
     suspect_slots: Mutex<BTreeSet<Slot>>,
@@ -146,6 +148,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
         background: BackgroundState::new(disk.clone(), release_queue),
         disk,
         catch_up_period: Mutex::default(),
+        large_response_lock: Default::default(),
         report_requested: Notify::new(),
         suspect_slots: Mutex::default(),
         peer_links: Mutex::default(),
