@@ -16,6 +16,9 @@ use crate::{LeaderCommand, Placement, Topology};
 const ROUND_INTERVAL: Duration = Duration::from_millis(200);
 /// A switch pauses its slots for one fence and one commit, so only this many switch at once.
 const MAX_SWITCHING_SLOT_COUNT: usize = 2048;
+/// The owner releases and claims each range by itself. A learner's slots can become ready in any
+/// order, and a thousand ranges would exceed the claim timeout.
+const MAX_SWITCHING_RANGE_COUNT: usize = 128;
 /// A learner that restarts sooner keeps what it has copied.
 const LEARNER_DOWN_TIMEOUT: Duration = Duration::from_secs(10);
 /// A shorter lag is no reason to discard what another zone's learner has copied.
@@ -221,12 +224,17 @@ fn cancel_changes(round: &mut Round, departures: &Departures, failed_learners: &
     }
 }
 
+/// The share of `MAX_SWITCHING_SLOT_COUNT` that `range` takes.
+fn get_switch_cost(range: SlotRange) -> usize {
+    range.slot_count().max(MAX_SWITCHING_SLOT_COUNT / MAX_SWITCHING_RANGE_COUNT)
+}
+
 fn switch_replicas(round: &mut Round, takeovers: &TakeoverPlanner) {
     let Round { now, topology, liveness, .. } = *round;
     let mut quota = MAX_SWITCHING_SLOT_COUNT;
     for (range, placement) in topology.slots.ranges() {
         if placement.replica_change.is_some_and(|change| change.is_switching) {
-            quota = quota.saturating_sub(range.slot_count());
+            quota = quota.saturating_sub(get_switch_cost(*range));
         }
     }
     let renews_with = |placement, node| {
@@ -252,8 +260,8 @@ fn switch_replicas(round: &mut Round, takeovers: &TakeoverPlanner) {
                 && !takeovers.is_in_backoff(range, now)
             {
                 let slot_count = range.slot_count().min(quota);
-                quota -= slot_count;
                 let range = SlotRange::new(range.first, range.first + slot_count as Slot - 1);
+                quota = quota.saturating_sub(get_switch_cost(range));
                 let epoch = placement.assigned_owner.epoch;
                 round.push_command(LeaderCommand::SwitchReplica { range, epoch, learner });
             }

@@ -60,6 +60,8 @@ pub struct MockCluster {
     pub slot_loads: BTreeMap<Slot, SlotLoad>,
     /// Preloads without a timeout never end.
     pub is_loading_stalled: bool,
+    /// If set, learners report only these slots as ready.
+    pub ready_learner_slots: Option<Vec<SlotRange>>,
     /// Pairs of a compute and a storage node that have no connection.
     pub failed_links: Vec<(NodeId, NodeId)>,
     pub required_promise_count: usize,
@@ -80,6 +82,7 @@ impl MockCluster {
             nodes: BTreeMap::new(),
             slot_loads: BTreeMap::new(),
             is_loading_stalled: false,
+            ready_learner_slots: None,
             failed_links: Vec::new(),
             required_promise_count: 2,
             planner: Planner::new(PlannerConfig::default(), now),
@@ -378,7 +381,12 @@ impl MockCluster {
             if let Some(learner) =
                 placement.get_learner().filter(|node| !self.nodes[node].is_stalled)
             {
-                reports.get_mut(&learner).unwrap().learner_ready.push(*range);
+                let ready_slots = &mut reports.get_mut(&learner).unwrap().learner_ready;
+                match &self.ready_learner_slots {
+                    None => ready_slots.push(*range),
+                    Some(slots) if ready_slots.is_empty() => ready_slots.clone_from(slots),
+                    Some(_) => {}
+                }
             }
         }
         for &id in topology.compute_nodes.keys() {

@@ -25,6 +25,20 @@ fn replaces_wiped_disk_at_once_in_bounded_steps() {
 }
 
 #[test]
+fn switches_few_ranges_at_once_if_ready_slots_are_scattered() {
+    let mut cluster = MockCluster::start(3, 3);
+    cluster.ready_learner_slots =
+        Some((0..1000).map(|index| SlotRange::new(2 * index, 2 * index)).collect());
+    let new_node = cluster.wipe_storage_node(cluster.get_placement(0).replicas[1]);
+    let mut slot_count = 0;
+    cluster.run_until(|cluster| {
+        assert!(cluster.count_slots(new_node) - slot_count <= 128);
+        slot_count = cluster.count_slots(new_node);
+        slot_count == 1000
+    });
+}
+
+#[test]
 fn spreads_replicas_of_down_node_over_its_zone_after_delay() {
     let mut cluster = MockCluster::start(60, 30);
     let node = cluster.get_placement(0).replicas[0];
