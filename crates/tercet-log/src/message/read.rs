@@ -14,7 +14,7 @@ pub const READ_RESPONSE_BYTES: usize = 128 << 10;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadRequest {
     pub request_id: u64,
-    /// A node with another ID answers `Unavailable`.
+    /// A node with another ID closes the connection.
     pub storage_node: NodeId,
     pub class: ReadClass,
     pub operation: ReadOperation,

@@ -151,10 +151,16 @@ pub(super) async fn serve_connection(
     server.append.reply_queues.lock().insert(id, reply_sender);
     let (file_sender, file_messages) = mpsc::channel(MAX_QUEUED_FRAGMENTS);
     let (admission_sender, mut admission) = watch::channel(Admission::Accept);
+    let hello_accepted = Notify::new();
+    let send_after_hello = async {
+        // The owner attributes the greeting to the node that its `Hello` names, which may be another.
+        hello_accepted.notified().await;
+        send_messages(connection.sender, replies).await
+    };
     let result = tokio::select! {
         biased;
-        result = send_messages(connection.sender, replies) => result,
-        result = receive_messages(server, id, connection.receiver, file_sender, admission_sender) => result,
+        result = send_after_hello => result,
+        result = receive_messages(server, id, connection.receiver, file_sender, admission_sender, &hello_accepted) => result,
         result = write_record_files(server, id, file_messages) => result,
         _ = admission.wait_for(|&admission| admission == Admission::Disconnect) => {
             Err(anyhow::anyhow!("the owner was silent, and its clocks may have stopped"))
@@ -172,6 +178,7 @@ async fn receive_messages(
     mut receiver: Receiver,
     file_sender: mpsc::Sender<WriterMessage>,
     admission_sender: watch::Sender<Admission>,
+    hello_accepted: &Notify,
 ) -> anyhow::Result<()> {
     let mut assembler = FragmentAssembler::new(id);
     let mut admission = admission_sender.subscribe();
@@ -210,7 +217,9 @@ async fn receive_messages(
             }
             _ => {
                 server.append.request_batch();
+                let is_hello = matches!(message, WriterMessage::Hello(_));
                 server.node.lock_replica().handle_message(id, message, now)?;
+                is_hello.then(|| hello_accepted.notify_one());
             }
         }
     }

@@ -62,6 +62,10 @@ async fn receive_requests(
     let stream_permits = Arc::new(Semaphore::new(MAX_STREAM_COUNT));
     loop {
         let request: ReadRequest = receiver.receive().await?;
+        if request.storage_node != server.node.id() {
+            // The reader resolves the address again only for a new connection.
+            return Err(io::Error::other("the request is for another storage node"));
+        }
         server.metrics.count_read(&request.operation);
         if let ReadOperation::GrantResponses { count } = request.operation {
             credits.get_or_init(|| Semaphore::new(0)).add_permits(count.into());

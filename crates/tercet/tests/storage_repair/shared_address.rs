@@ -4,8 +4,13 @@ use std::net::{Shutdown, TcpListener};
 use std::sync::{Arc, Mutex};
 use std::thread::spawn;
 
+use tercet_log::NodeId;
+use tercet_log::message::{ReadClass, ReadOperation, ReadRequest, ReadResponse};
+use tercet_net::Service;
+
 use super::*;
 use crate::data_directory::start_copy;
+use crate::wire::WireClient;
 
 /// Where new connections go, and those that have gone there.
 #[derive(Default)]
@@ -93,4 +98,38 @@ fn lease_from_a_superseded_process_allows_no_stale_read() {
         assert_ne!(call_node(&cluster, owner, &["GET", "key"]).ok(), Some("old".into()));
         std::thread::sleep(Duration::from_millis(50));
     }
+}
+
+#[test]
+fn node_is_used_again_after_its_address_has_led_to_a_node_with_more_boots() {
+    let mut cluster = configure_cluster().compute_nodes(1).start();
+    let [node, other, _] = cluster.find_nodes(Role::Storage).try_into().unwrap();
+    for _ in 0..2 {
+        cluster.restart(other);
+        wait_until_ready(&cluster, other);
+    }
+    let address = format!("127.0.0.1:{}", cluster.allocate_port());
+    let proxy = Proxy::start(&address);
+    proxy.set_target(&cluster.node(other).address);
+    cluster.node_mut(node).set_flag("--advertise", &address);
+    cluster.restart(node);
+    wait_until("the owner has reached the other node", DEFAULT_TIMEOUT, || {
+        proxy.0.lock().unwrap().streams.len() >= 20
+    });
+    proxy.set_target(cluster.node(node).get_flag("--listen").unwrap());
+    wait_until_ready(&cluster, node);
+}
+
+#[test]
+fn read_connection_to_another_node_is_closed() {
+    let (cluster, [node, ..]) = start_cluster(configure_cluster());
+    let wire = WireClient::connect(&cluster);
+    let (class, operation) = (ReadClass::Demand, ReadOperation::ProbeLogs { slots: vec![0] });
+    let request = ReadRequest { request_id: 0, storage_node: NodeId(999), class, operation };
+    wire.run(async {
+        let connection = wire.network.connect(&cluster.node(node).address, Service::UrgentRead);
+        let mut connection = connection.await.unwrap();
+        connection.send(&request).await.unwrap();
+        connection.receive::<ReadResponse>().await.unwrap_err();
+    });
 }
