@@ -64,6 +64,7 @@ struct Replica {
     partners: u8,
     /// The witness log: by index, the epoch of each record in it.
     witnessed_epochs: [Option<Epoch>; MAX_LOG_LENGTH],
+    first_witnessed_index: Option<u8>,
 }
 
 impl Replica {
@@ -72,13 +73,18 @@ impl Replica {
             || self.witnessed_epochs[index] == Some(epoch)
     }
 
+    fn clear_obligation(&mut self) {
+        (self.obligation, self.partners, self.witnessed_epochs, self.first_witnessed_index) =
+            Default::default();
+    }
+
     /// An obligation ends when the log is no longer a proper prefix of it.
     fn settle_obligation(&mut self) {
         let length = self.log.length;
         if length >= self.obligation.length
             || self.log.count_common_records(&self.obligation) < length
         {
-            (self.obligation, self.partners, self.witnessed_epochs) = Default::default();
+            self.clear_obligation();
         }
     }
 }
@@ -92,6 +98,8 @@ struct Promise {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Delivery {
     Counted,
+    /// A witness promises its obligation as its log, and names no partner.
+    CountedWithObligation,
     Lost,
     Deferred,
 }
@@ -335,10 +343,15 @@ impl LogModel {
             true => committed_length,
             false => committed_length.max(writer.start_length - 1),
         };
-        for record_index in usize::from(hole_end.max(replica.log.length))..writer.log.length.into()
-        {
-            replica.witnessed_epochs[record_index] = Some(writer.log.epochs[record_index]);
+        let first_index = hole_end.max(replica.log.length);
+        let earlier_index = replica.first_witnessed_index.unwrap_or(first_index);
+        let skipped_start =
+            earlier_index * u8::from(self.0.has_guard(Guard::SkipOnlyWitnessedRecords));
+        let skipped = skipped_start..replica.obligation.count_common_records(&writer.log);
+        for index in (first_index..writer.log.length).filter(|index| !skipped.contains(index)) {
+            replica.witnessed_epochs[index as usize] = Some(writer.log.epochs[index as usize]);
         }
+        replica.first_witnessed_index = Some(first_index.min(earlier_index));
         replica.obligation = writer.log;
         replica.partners *= u8::from(self.0.has_guard(Guard::RetainEarlierPartners));
         replica.partners |= 1 << partner;
@@ -460,8 +473,17 @@ impl Model for LogModel {
                 actions.push(Action::ReleaseWitness(epoch, replica));
                 match state.get_writer(epoch) {
                     None => actions.extend(
-                        [Delivery::Counted, Delivery::Lost, Delivery::Deferred]
-                            .map(|delivery| Action::Fence { epoch, replica, delivery }),
+                        [
+                            Delivery::Counted,
+                            Delivery::CountedWithObligation,
+                            Delivery::Lost,
+                            Delivery::Deferred,
+                        ]
+                        .map(|delivery| Action::Fence {
+                            epoch,
+                            replica,
+                            delivery,
+                        }),
                     ),
                     Some(_) => actions.extend([
                         Action::Attach(epoch, replica),
@@ -499,6 +521,11 @@ impl Model for LogModel {
                 self.accept_epoch(replica, epoch)?;
                 match (delivery, &mut next.owners[epoch as usize]) {
                     (Delivery::Counted, owner) => self.count_promise(owner, index, replica),
+                    (Delivery::CountedWithObligation, owner) => {
+                        (replica.partners != 0 && !replica.is_stale).then_some(())?;
+                        let promised = Replica { log: replica.obligation, partners: 0, ..*replica };
+                        self.count_promise(owner, index, &promised);
+                    }
                     (Delivery::Deferred, Owner::Fencing { deferred_promise, .. })
                         if self.0.has_deferred_promise =>
                     {
@@ -574,8 +601,7 @@ impl Model for LogModel {
                 let is_attached =
                     replica.attached_epoch == Some(epoch) && replica.promised_epoch == epoch;
                 (length > 0 && is_attached && is_covered).then_some(())?;
-                (replica.obligation, replica.partners, replica.witnessed_epochs) =
-                    Default::default();
+                replica.clear_obligation();
             }
             Action::FillHole(replica) => {
                 let replica = &mut next.replicas[replica as usize];

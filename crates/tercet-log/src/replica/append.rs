@@ -247,9 +247,19 @@ impl Replica {
         let state = self.slots.get(slot).expect("a fenced slot is hosted");
         let trust = self.get_voting_trust(state, now);
         // A stale log is still a valid one, and with two damaged zones it can be the best.
-        let LogState { history, last_lsn, commit_lsn, .. } = state.log.clone();
+        let LogState { mut history, mut last_lsn, commit_lsn, .. } = state.log.clone();
         let obligation = state.get_obligation().filter(|_| trust != Trust::Stale);
-        let partners = obligation.map(|obligation| obligation.partners.clone()).unwrap_or_default();
+        let mut partners =
+            obligation.map(|obligation| obligation.partners.clone()).unwrap_or_default();
+        // With the witnessed records the promise needs no partner's. It has them only then, because a
+        // claim that adopts them waits for a pass over the witness log.
+        if let Some(obligation) = obligation.filter(|_| self.catch_up.reads_witness_logs)
+            && partners.iter().any(|partner| self.down_nodes.contains(partner))
+        {
+            (history, last_lsn, partners) =
+                (obligation.history.clone(), obligation.last_lsn, Vec::new());
+            history.truncate(last_lsn);
+        }
         let lease_barrier =
             self.lease_groups.get_barrier(&state.leases, state.log.promised_incarnation, now);
         let promise =

@@ -65,7 +65,7 @@ pub(super) struct CatchUp {
     uncommitted_records: Vec<(Slot, Lsn)>,
     /// What may be copied beyond the driver's rate limit, because writes have extended the gaps.
     credit_bytes: usize,
-    reads_witness_logs: bool,
+    pub reads_witness_logs: bool,
 }
 
 impl CatchUp {
@@ -190,7 +190,11 @@ impl Replica {
                 _ => state.log.last_lsn + 1,
             };
             let starts = states.map(|state| (state.slot, find_start(state))).collect();
-            if copy.kind == CopyKind::LongGap && self.catch_up.reads_witness_logs {
+            // A claim adopts records of a witness log only while a partner is down.
+            let may_be_witnessed = copy.kind == CopyKind::LongGap
+                || (copy.kind == CopyKind::ShortGap
+                    && copy.slots.iter().any(|&slot| self.has_down_peer(slot)));
+            if may_be_witnessed && self.catch_up.reads_witness_logs {
                 ReadOperation::ReadLogAndWitnessLog { starts }
             } else {
                 ReadOperation::ReadLog { starts, committed_only: copy.kind == CopyKind::Committed }
@@ -315,9 +319,10 @@ impl Replica {
             lookahead.prefetch_next(|group| self.slots.prefetch_slot(group[0].header().slot));
             let slot = group[0].header().slot;
             let was_witnessed = self.is_next_record_witnessed(slot);
-            match kind {
-                CopyKind::AdoptedRecords => self.add_adopted_records(group),
-                _ => self.append_copied_records(group, kind == CopyKind::Committed),
+            if kind != CopyKind::AdoptedRecords {
+                self.append_copied_records(group, kind == CopyKind::Committed);
+            } else if self.add_adopted_records(group) {
+                self.skip_witnessed_records(id, slot);
             }
             // The peer may be copying the rest from this node. After a failure the witness log is read.
             if matches!(kind, CopyKind::LongGap | CopyKind::Committed)
@@ -326,6 +331,20 @@ impl Replica {
             {
                 self.finish_slot_copy(id, slot, None, Time(0));
             }
+        }
+    }
+
+    /// Stops waiting for adopted records of `slot` that the witness log has.
+    fn skip_witnessed_records(&mut self, id: CopyId, slot: Slot) {
+        if let Some(copy) = self.catch_up.copies.get_mut(&id)
+            && copy.slots.remove(&slot)
+            && copy.slots.is_empty()
+        {
+            self.catch_up.copies.remove(&id);
+        }
+        match self.slots.get(slot).and_then(SlotReplica::find_missing_adopted_lsn) {
+            Some(_) => self.catch_up.schedule_adopted_records(slot),
+            None => self.activate_session(slot),
         }
     }
 

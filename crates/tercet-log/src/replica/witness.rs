@@ -6,8 +6,9 @@
 //!
 //! A witness's acknowledgement commits a record only together with its partner's, so its promise
 //! counts only together with its partners' promises. That [`Obligation`] ends once its own log has
-//! all that it acknowledged, or both its peers have. If the partner is lost, it gets there without an owner, from its other
-//! peer and its witness log. `journal/log-witnesses.md` has the argument and the alternatives.
+//! all that it acknowledged, or both its peers have. While a partner is down, the witness instead
+//! promises the obligation as its log, and its other peer copies the witnessed records.
+//! `journal/log-witnesses.md` has the argument and the alternatives.
 
 use std::collections::BTreeSet;
 
@@ -55,8 +56,15 @@ impl SlotReplica {
     pub fn find_missing_adopted_lsn(&self) -> Option<Lsn> {
         let session = self.get_witness_session().filter(|session| !session.is_active)?;
         let last_copied_lsn = session.adopted_records.last().map(|record| record.header().lsn);
-        let lsn = self.find_hole_end()?.max(last_copied_lsn.unwrap_or(0)) + 1;
-        (lsn < self.stream.as_ref()?.get_first_held_lsn()).then_some(lsn)
+        let stream = self.stream.as_ref()?;
+        let mut lsn = self.find_hole_end()?.max(last_copied_lsn.unwrap_or(0)) + 1;
+        // From its `first_lsn` on, an obligation's records are in the witness log or committed.
+        if let Some(obligation) = self.get_obligation().filter(|earlier| earlier.first_lsn <= lsn) {
+            lsn = lsn.max(
+                obligation.history.find_common_prefix(obligation.last_lsn, &stream.history) + 1,
+            );
+        }
+        (lsn < stream.get_first_held_lsn()).then_some(lsn)
     }
 
     /// Writes a held record to the witness log, if the slot has an active session.
@@ -158,10 +166,12 @@ impl Replica {
         }
     }
 
-    /// Takes those of one slot's `records` that its session lacks.
-    pub(super) fn add_adopted_records(&mut self, records: &[Record]) {
+    /// Takes those of one slot's `records` that its session lacks. Returns whether the session has
+    /// advanced past records that follow them, because the witness log has those.
+    pub(super) fn add_adopted_records(&mut self, records: &[Record]) -> bool {
         let slot = records[0].header().slot;
         let state = self.slots.get_mut(slot).expect("a requested slot is hosted");
+        let previous_lsn = state.find_missing_adopted_lsn();
         for record in records {
             if state.find_missing_adopted_lsn() == Some(record.header().lsn)
                 && let Some(stream) = state.stream.as_mut().filter(|stream| stream.contains(record))
@@ -170,6 +180,9 @@ impl Replica {
                 session.adopted_records.push(record.clone());
             }
         }
+        let missing_lsn = state.find_missing_adopted_lsn();
+        missing_lsn != previous_lsn
+            && missing_lsn != records.last().map(|last| last.header().lsn + 1)
     }
 
     /// Starts to acknowledge for an inactive session. One that lacks adopted records is dropped, and

@@ -3,8 +3,9 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use tercet_testkit::{Cluster, NodeIndex, Role, allow_known_failure, wait_until};
+use tercet_testkit::{Cluster, NodeIndex, Role, wait_until};
 
+use crate::proxy::Proxy;
 use crate::{read_metric, wait_for_metric};
 
 const VALUE_BYTES: u64 = 1 << 20;
@@ -68,19 +69,23 @@ fn empty_disk_is_rebuilt_although_the_write_rate_exceeds_the_catch_up_rate() {
 }
 
 /// Returns a witness whose partner has failed, its other peer, and the bytes that it had copied.
-fn start_without_partner() -> (Cluster, [NodeIndex; 2], u64) {
+/// The peer sends at most `bytes_per_second` on each connection.
+fn start_without_partner(bytes_per_second: f64) -> (Cluster, [NodeIndex; 2], u64) {
     let (mut cluster, [witness, peer, partner]) = start_with_lagging_replica();
     cluster.kill(peer);
     cluster.connect().call_until_success(["SET", "key", "witnessed"]);
     let start_bytes = read_copied_bytes(&cluster, witness);
     cluster.kill(partner);
+    let address = format!("127.0.0.1:{}", cluster.allocate_port());
+    Proxy::start(&address, bytes_per_second).set_target(&cluster.node(peer).address);
+    cluster.node_mut(peer).set_flag("--advertise", &address);
     cluster.restart(peer);
     (cluster, [witness, peer], start_bytes)
 }
 
 #[test]
 fn peer_catches_up_from_the_witness_log_after_the_partner_fails() {
-    let (cluster, [_, peer], _) = start_without_partner();
+    let (cluster, [_, peer], _) = start_without_partner(f64::INFINITY);
     // The witness needs a minute for its own gap.
     wait_until("the peer has the whole log", Duration::from_secs(25), || {
         read_metric(&cluster, peer, "unverified_slots") == Some(0)
@@ -91,14 +96,9 @@ fn peer_catches_up_from_the_witness_log_after_the_partner_fails() {
 
 #[test]
 fn takeover_does_not_wait_for_the_copy_after_the_partner_of_a_witness_fails() {
-    let (mut cluster, [witness, _], start_bytes) = start_without_partner();
+    let (mut cluster, [witness, _], start_bytes) = start_without_partner(2e6);
     cluster.restart(cluster.find_nodes(Role::Compute)[0]);
     cluster.connect().call_until_success(["SET", "key", "new"]);
-    // Only a copy that commits wait for exceeds --catch-up-rate.
     let copied_bytes = read_copied_bytes(&cluster, witness) - start_bytes;
-    allow_known_failure(if copied_bytes > GAP_BYTES / 2 {
-        Err(format!("the write waited for a copy of {copied_bytes} bytes"))
-    } else {
-        Ok(())
-    });
+    assert!(copied_bytes <= GAP_BYTES / 2, "the write waited for a copy of {copied_bytes} bytes");
 }

@@ -5,6 +5,7 @@ mod data_directory;
 mod differing_replicas;
 mod fencing;
 mod full_disks;
+mod proxy;
 mod readiness;
 mod reads;
 mod shared_address;

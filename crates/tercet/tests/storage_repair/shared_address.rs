@@ -1,8 +1,6 @@
 //! Two processes of one disk behind one address, as with a load balancer that keeps old connections.
 
-use std::net::{Shutdown, TcpListener};
-use std::sync::{Arc, Mutex};
-use std::thread::spawn;
+use std::net::Shutdown;
 
 use tercet_log::NodeId;
 use tercet_log::message::{ReadClass, ReadOperation, ReadRequest, ReadResponse};
@@ -10,46 +8,8 @@ use tercet_net::Service;
 
 use super::*;
 use crate::data_directory::start_copy;
+use crate::proxy::Proxy;
 use crate::wire::WireClient;
-
-/// Where new connections go, and those that have gone there.
-#[derive(Default)]
-struct Route {
-    address: String,
-    streams: Vec<TcpStream>,
-}
-
-struct Proxy(Arc<Mutex<Route>>);
-
-impl Proxy {
-    fn start(address: &str) -> Self {
-        let (listener, route) =
-            (TcpListener::bind(address).unwrap(), Arc::<Mutex<Route>>::default());
-        let proxy = Self(route.clone());
-        spawn(move || {
-            for client in listener.incoming().flatten() {
-                let mut route = route.lock().unwrap();
-                let Ok(server) = TcpStream::connect(&route.address) else { continue };
-                for pair in [[&client, &server], [&server, &client]] {
-                    let [mut source, mut target] = pair.map(|stream| stream.try_clone().unwrap());
-                    _ = target.set_nodelay(true);
-                    spawn(move || {
-                        _ = io::copy(&mut source, &mut target);
-                        _ = target.shutdown(Shutdown::Both);
-                    });
-                }
-                route.streams.push(client);
-            }
-        });
-        proxy
-    }
-
-    /// Returns the connections to the previous address, which stay open.
-    fn set_target(&self, address: &str) -> Vec<TcpStream> {
-        let route = Route { address: address.to_owned(), streams: Vec::new() };
-        std::mem::replace(&mut *self.0.lock().unwrap(), route).streams
-    }
-}
 
 #[test]
 fn lease_from_a_superseded_process_allows_no_stale_read() {
@@ -57,7 +17,7 @@ fn lease_from_a_superseded_process_allows_no_stale_read() {
     let [a, b, c] = cluster.find_nodes(Role::Storage).try_into().unwrap();
     let (owner, controllers) = (cluster.find_owner("key"), cluster.find_nodes(Role::Controller));
     let address = format!("127.0.0.1:{}", cluster.allocate_port());
-    let proxy = Proxy::start(&address);
+    let proxy = Proxy::start(&address, f64::INFINITY);
     proxy.set_target(&cluster.node(a).address);
     cluster.node_mut(a).set_flag("--advertise", &address);
     cluster.restart(a);
@@ -109,12 +69,12 @@ fn node_is_used_again_after_its_address_has_led_to_a_node_with_more_boots() {
         wait_until_ready(&cluster, other);
     }
     let address = format!("127.0.0.1:{}", cluster.allocate_port());
-    let proxy = Proxy::start(&address);
+    let proxy = Proxy::start(&address, f64::INFINITY);
     proxy.set_target(&cluster.node(other).address);
     cluster.node_mut(node).set_flag("--advertise", &address);
     cluster.restart(node);
     wait_until("the owner has reached the other node", DEFAULT_TIMEOUT, || {
-        proxy.0.lock().unwrap().streams.len() >= 20
+        proxy.count_connections() >= 20
     });
     proxy.set_target(cluster.node(node).get_flag("--listen").unwrap());
     wait_until_ready(&cluster, node);
