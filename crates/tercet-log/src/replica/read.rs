@@ -39,6 +39,15 @@ impl Replica {
         Ok(commit_lsn)
     }
 
+    /// Whether `target` is ahead of the committed log, which follows an owner without a gap.
+    pub fn is_commit_expected(&self, target: &ReadTarget) -> bool {
+        self.slots.get(target.slot).is_some_and(|state| {
+            state.stream.is_some()
+                && state.count_missing_records() == 0
+                && state.log.commit_lsn.min(state.durable_lsn) < target.min_lsn
+        })
+    }
+
     /// Admits a `ReadDigests` at `position`, which is committed.
     pub fn admit_position(&mut self, slot: Slot, position: LogPosition) -> Result<(), ReadError> {
         let state = find_readable_slot(&mut self.slots, slot)?;

@@ -234,7 +234,7 @@ async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
                 Service::Append => append::serve_connection(&server, id, connection).await,
                 Service::Lease => lease::serve_connection(&server, id, connection).await,
                 Service::Read | Service::UrgentRead | Service::Copy => {
-                    read::serve_connection(&server, connection).await
+                    read::serve_connection(&server, preamble.service, connection).await
                 }
                 Service::StorageControl => control::serve_connection(&server, connection).await,
                 _ => Err(anyhow::anyhow!("a storage node does not provide this service")),

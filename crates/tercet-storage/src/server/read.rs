@@ -12,7 +12,7 @@ use tercet_engine::Pacer;
 use tercet_engine::fs::count_slow_reads;
 use tercet_log::message::{ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse};
 use tercet_net::clock::read_wall_clock_ms;
-use tercet_net::{Connection, Receiver, Sender};
+use tercet_net::{Connection, Receiver, Sender, Service};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
@@ -33,12 +33,15 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_SLOW_READ_COUNT: u64 = 3;
 /// Several readers ask for the same record during a takeover, and it can have hundreds of MiB.
 const MAX_COPIED_PAYLOAD_BYTES: usize = 4 << 20;
+const MAX_COMMIT_WAIT: Duration = Duration::from_secs(1);
+const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The responses that the reader has granted. It is unset for a reader that sends no grants.
 type Credits = OnceLock<Semaphore>;
 
 pub(super) async fn serve_connection(
     server: &Arc<Server>,
+    service: Service,
     connection: Connection,
 ) -> anyhow::Result<()> {
     let (fetch_sender, fetch_responses) = mpsc::channel(MAX_PENDING_FETCHES);
@@ -48,12 +51,13 @@ pub(super) async fn serve_connection(
     Ok(tokio::select! {
         biased;
         result = send_responses(sender, fetch_responses, stream_responses, &credits) => result,
-        result = receive_requests(server, receiver, fetch_sender, stream_sender, &credits) => result,
+        result = receive_requests(server, service, receiver, fetch_sender, stream_sender, &credits) => result,
     }?)
 }
 
 async fn receive_requests(
     server: &Arc<Server>,
+    service: Service,
     mut receiver: Receiver,
     fetch_responses: mpsc::Sender<ReadResponse>,
     stream_responses: mpsc::Sender<ReadResponse>,
@@ -77,9 +81,24 @@ async fn receive_requests(
             let permit = stream_permits.clone().acquire_owned().await;
             let (server, responses) = (server.clone(), stream_responses.clone());
             tokio::task::spawn_blocking(move || {
+                if service == Service::Copy {
+                    wait_for_commits(&server, &request.operation);
+                }
                 serve_stream(server, &request, responses);
                 drop(permit);
             });
+        }
+    }
+}
+
+/// A peer that repairs a slot needs a snapshot with its newest record. Under continuous writes, that
+/// one is uncommitted at each attempt.
+fn wait_for_commits(server: &Server, operation: &ReadOperation) {
+    let ReadOperation::Scan { targets, .. } = operation else { return };
+    let deadline = Instant::now() + MAX_COMMIT_WAIT;
+    for target in targets {
+        while server.node.lock_replica().is_commit_expected(target) && Instant::now() < deadline {
+            std::thread::sleep(COMMIT_POLL_INTERVAL);
         }
     }
 }

@@ -3,9 +3,13 @@
 use std::thread::sleep;
 use std::time::Duration;
 
+use tercet_log::HashRange;
+use tercet_log::message::{ReadItem, ReadOperation, ReadTarget};
+use tercet_net::Service;
 use tercet_testkit::{Cluster, NodeIndex, Role, wait_until};
 
 use crate::proxy::Proxy;
+use crate::wire::WireClient;
 use crate::{read_metric, wait_for_metric};
 
 const VALUE_BYTES: u64 = 1 << 20;
@@ -101,4 +105,31 @@ fn takeover_does_not_wait_for_the_copy_after_the_partner_of_a_witness_fails() {
     cluster.connect().call_until_success(["SET", "key", "new"]);
     let copied_bytes = read_copied_bytes(&cluster, witness) - start_bytes;
     assert!(copied_bytes <= GAP_BYTES / 2, "the write waited for a copy of {copied_bytes} bytes");
+}
+
+#[test]
+fn snapshot_for_a_repair_waits_for_the_commit_of_the_newest_record() {
+    const KEY_SLOT: u16 = 12539;
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    let (wire, mut client) = (WireClient::connect(&cluster), cluster.connect());
+    let (topology, node) = (wire.read_topology(), cluster.find_nodes(Role::Storage)[0]);
+    crate::wait_until_ready(&cluster, node);
+    let address = cluster.node(node).address.clone();
+    let reader = std::thread::spawn(move || {
+        let mut min_lsn = 0;
+        for _ in 0..10 {
+            let targets = vec![ReadTarget { slot: KEY_SLOT, owner_epoch: None, min_lsn }];
+            let scan =
+                ReadOperation::Scan { targets, hash_range: HashRange::ALL, max_key_bytes: None };
+            match wire.read_items(&topology, &address, Service::Copy, scan).pop() {
+                Some(ReadItem::SnapshotEnd { lsn, .. }) => min_lsn = lsn + u64::from(lsn > 0),
+                item => panic!("the snapshot at min_lsn {min_lsn} ended with {item:?}"),
+            }
+        }
+    });
+    while !reader.is_finished() {
+        client.call_until_success(["INCR", "key"]);
+        sleep(Duration::from_millis(20));
+    }
+    reader.join().unwrap();
 }

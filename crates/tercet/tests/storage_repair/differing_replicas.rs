@@ -3,6 +3,7 @@
 use crc_fast::crc32_iscsi;
 use tercet_log::message::{ReadItem, ReadOperation, ReadTarget};
 use tercet_log::{HashRange, Record, Slot};
+use tercet_net::Service;
 use tercet_testkit::expect_known_failure;
 
 use super::*;
@@ -107,7 +108,12 @@ fn scan_slot(cluster: &Cluster, node: NodeIndex) -> Vec<u8> {
     let operation =
         ReadOperation::Scan { targets, hash_range: HashRange::ALL, max_key_bytes: Some(1 << 20) };
     let wire = WireClient::connect(cluster);
-    let items = wire.read_items(&wire.read_topology(), &cluster.node(node).address, operation);
+    let items = wire.read_items(
+        &wire.read_topology(),
+        &cluster.node(node).address,
+        Service::Read,
+        operation,
+    );
     let get_effects = |item| match item {
         ReadItem::Effects { effects, .. } => Some(effects),
         _ => None,

@@ -48,13 +48,14 @@ impl WireClient {
         &self,
         topology: &Topology,
         address: &str,
+        service: Service,
         operation: ReadOperation,
     ) -> Vec<ReadItem> {
         let storage_node = find_storage_node(topology, address);
         let request =
             ReadRequest { request_id: 0, storage_node, class: ReadClass::Demand, operation };
         self.run(async {
-            let mut connection = self.network.connect(address, Service::UrgentRead).await.unwrap();
+            let mut connection = self.network.connect(address, service).await.unwrap();
             connection.send(&request).await.unwrap();
             let mut items = Vec::new();
             loop {
@@ -77,7 +78,7 @@ impl WireClient {
             max_key_bytes: Some(0),
         };
         matches!(
-            self.read_items(topology, address, operation)[..],
+            self.read_items(topology, address, Service::UrgentRead, operation)[..],
             [ReadItem::Failed {
                 error: ReadError::Rejected(RejectionReason::StaleEpoch { .. }),
                 ..
