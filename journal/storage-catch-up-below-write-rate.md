@@ -14,5 +14,6 @@ records. It now requires the catch-up to end while the writes go on.
 **Learners.** An independent review (model-run) found that a learner, which has no stream, got no credit. Records that are written during a catch-up are now exempt too, and so is
 all that follows a learner's initial copy: `empty_disk_is_rebuilt_although_the_write_rate_exceeds_the_catch_up_rate`.
 
-**Not fixed.** With 8 MB/s of writes to all slots and a limit of 2 MB/s, a rebuild ended after 36 and 46 s in two runs, and four others still had learners when they were stopped after 51 to 230 s,
-on a busy machine. They copied well above the limit. The cause was not found; the peer's log read, which repeats its pass after each flush, is a suspect.
+**Scattered slots.** Most rebuilds under such writes still stopped with thousands of learners. The suspected log read was not the cause: a trace of the copies showed that those learners were ready. Slots
+that came from the log and slots that needed snapshots became ready in turn, so the planner switched up to 1,296 ranges at once. Their owner needed over 2 s for that many, which counts as a failed
+switch, and delays the next by 9, 36 and then 120 s. At most 128 ranges now switch at once: `switches_few_ranges_at_once_if_ready_slots_are_scattered`.

@@ -13,12 +13,24 @@ that finds a difference makes both peers check too. Digests include the groups' 
 **Damage in the memtable.** Found by reading. Records wait in memory for up to a minute, and the flush gave them new checksums without verifying their own. It now
 verifies them, and the process exits on a mismatch, so that recovery reads the WAL's copy: `flush_does_not_give_a_damaged_record_a_new_checksum`. That costs one more CRC for each record.
 
-**Not fixed.** Before the scrubber's pass nothing can tell the replicas apart without reading two of them for each load:
-`difference_is_served_until_the_scrubber_finds_it`. An owner's checksum cannot replace that, since each replica folds records into values by itself. Two reads were not built.
-They double the cost of cold reads, need replicas at the same LSN, and cannot be complete: with one zone down they can only refuse, and beside a witness only one replica has the data.
+**Reads before the scrubber's pass.** An owner's checksum cannot cover them, since each replica folds records into values by itself. So a second replica confirms each key. Both read at one LSN,
+which the memtable allows until it is flushed. A compute node compares two fetches. A storage node compares a stream with a peer's digests, which also covers backups and snapshots.
+Tests: `differing_replica_is_outvoted_and_repaired_without_the_scrubber`, `three_differing_replicas_are_not_served_before_the_scrubber_runs`, `answer_needs_a_second_replica_unless_none_responds`.
+
+| One compute node and three storage nodes on 32 idle cores and one disk, medians of three | Before | After |
+|---|---|---|
+| Cold reads per second, one client | 1,630 | 1,460 |
+| At saturation | 110,000 | 63,000 |
+| The same with a zone down | 117,000 | 118,000 |
+| Loading 600,000 strings and as many hashes of 30 fields, s (storage CPU-seconds) | 1.2 (1.4) | 1.7 (5.2) |
+| Loading a sorted set of 3.6M members, s | 0.47 | 0.54 |
+| Loading a stream of 2.4M entries, s (growth of the two busiest storage nodes, MiB) | 1.1 (313, 27) | 1.3 (672, 543) |
+
+**Not fixed.** With a zone down or overloaded disks, a second read would halve the capacity that cold slots need, so there is none: `difference_is_not_served_while_a_zone_is_down`.
+A large key is confirmed at its end, which a reader of only its type, deadline or first members does not await.
 
 **Failed attempt.** Each fence made the slot disputed until a peer's digest matched, without a rate limit. The changed value was then refused instead of served. But a digest reads the
 whole slot: the first GET after a takeover took 3.6 s with 2M keys of 100 bytes in the slot and 13.2 s with 8M, against 0.3 s (one run each, development build, busy machine). So every large slot would miss
 the 10 s in an ordinary crash, and a later fetch of an evicted key would still read one replica. It was removed.
 
-**Cost.** A slot cannot be loaded while its three replicas differ, or two differ and the third is down.
+**Cost.** A slot cannot be loaded while its three replicas differ, or two are known to differ and the third is down.

@@ -15,6 +15,10 @@ No rule of voting changes: the model already lets a replica get its next record 
 **Regression.** A witness then copied its own records back from that peer, so with links of 10 MB/s a takeover took 18 s instead of 10. It now turns to its witness log as soon as
 its log reaches it: `witness_reads_its_own_log_once_the_gap_before_it_is_closed`.
 
-**Not fixed.** A claim still needs the failed partner's promise or the witness's whole copy: `takeover_does_not_wait_for_the_copy_after_the_partner_of_a_witness_fails`.
+**Takeovers.** A claim still needed the failed partner's promise or the witness's whole copy. While a partner is recorded as down, the witness now promises its obligation as its log. Its peer copies the adopted
+records from the witness log, and the witness does not copy them back. The model has both rules. Test: `takeover_does_not_wait_for_the_copy_after_the_partner_of_a_witness_fails`. It now limits the
+peer's link, because on loopback the witness closed its gap before the partner was recorded as down.
+
+**Not fixed.** A commit needs one replica with the whole log, so writes wait for the shorter of the two copies. Without one, no replica could supply a new owner's keys either.
 
 **Cost.** One new read operation, which needs cluster version 5.
