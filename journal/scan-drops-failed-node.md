@@ -4,8 +4,9 @@
 - **Symptom:** redis-py's `scan_iter` listed 2,000 of 3,000 keys, without an error.
 - **Cause:** redis-py keeps the survivors' first pages, and drops the failed node once it has left the map. The survivors' cursors were
   then beyond the slots that they took over.
-- **Fix:** after a takeover, a cursor moves back once to the first of those slots. The lowest bit of its minute records that, so
+- **Fix:** after a takeover, a cursor moves back to the first of those slots. The two lowest bits of its minute count the node's takeovers, so
   cursors keep their size and stay valid across the upgrade.
+- **First attempt:** one bit allowed one such move. Independent review showed that an earlier takeover used it up.
 - **Test:** `scan_is_complete_if_the_client_drops_a_failed_node`.
 - **Cost:** a scan that spans a takeover can repeat the keys that a successor has listed before it.
-- **Still open:** a successor whose part of the scan has ended before the takeover, as for [KEYS](keys-across-nodes.md), or has already moved back.
+- **Still open:** a successor whose part of the scan has ended before the takeover, as for [KEYS](keys-across-nodes.md), or that has four takeovers between two calls.

@@ -14,4 +14,4 @@
   got one PUBLISH for each round trip. Test: `streamed_messages_share_their_confirmations`.
   It also missed SCAN, SCRIPT FLUSH, and AUTH or CLIENT KILL in a transaction with keys. Test: `transaction_on_a_lost_slot_accepts_no_revoked_password`.
 - **Cost:** a login, a batch of PUBLISH commands and a script without keys each take a round trip between zones, as a read does. `--read-mode lease`
-  avoids it. A read behind such a command takes a second round trip. With two zones lost, PUBLISH gets CLUSTERDOWN.
+  avoids it. A read behind such a command takes a second round trip. With two zones lost, PUBLISH fails.

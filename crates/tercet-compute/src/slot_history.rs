@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tercet_cluster::{ClientCommand, StoredSlotHistory, Topology};
 use tercet_controller_client::ControllerClient;
-use tercet_log::{Incarnation, NodeId, SLOT_COUNT, Slot, SlotRange};
+use tercet_log::{Epoch, Incarnation, NodeId, SLOT_COUNT, Slot, SlotRange};
 
 use crate::diagnostics::read_unix_time;
 use crate::metadata_encoding::{decode_value, encode_value};
@@ -28,8 +28,33 @@ pub(crate) fn read_unix_minute() -> u32 {
 pub(crate) struct SlotHistory {
     /// By slot, the last Unix minute in which clients were directed to this node.
     last_minutes: Box<[AtomicU32]>,
-    /// The slots that this process has got while another node was down, each with its Unix minute.
-    takeovers: Mutex<Vec<(SlotRange, u32)>>,
+    takeovers: Mutex<Takeovers>,
+}
+
+/// The slots that were assigned to this process while another node was down.
+#[derive(Default)]
+struct Takeovers {
+    /// Each with its Unix minute.
+    assignments: Vec<(SlotRange, Epoch, u32)>,
+    /// The number of topologies that have added some, and the version of the last.
+    count: u32,
+    topology_version: u64,
+}
+
+impl Takeovers {
+    fn record_assignment(&mut self, range: SlotRange, epoch: Epoch, topology_version: u64) {
+        if self.assignments.iter().any(|&(known, known_epoch, _)| {
+            known_epoch == epoch && known.intersect(range) == Some(range)
+        }) {
+            return;
+        }
+        let minute = read_unix_minute();
+        self.assignments
+            .retain(|&(known, _, time)| known != range && minute < time + RETENTION_MINUTES);
+        self.assignments.push((range, epoch, minute));
+        self.count += u32::from(self.topology_version != topology_version);
+        self.topology_version = topology_version;
+    }
 }
 
 impl SlotHistory {
@@ -109,10 +134,11 @@ impl SlotHistory {
                 && last_minutes.iter().any(|minute| minute.load(Relaxed) != STILL_OWNED)
                 && topology.compute_nodes.values().any(|node| node.is_down)
             {
-                let mut takeovers = self.takeovers.lock();
-                takeovers
-                    .retain(|&(other, time)| other != *range && minute < time + RETENTION_MINUTES);
-                takeovers.push((*range, minute));
+                self.takeovers.lock().record_assignment(
+                    *range,
+                    placement.assigned_owner.epoch,
+                    topology.version,
+                );
             }
             for last_minute in last_minutes {
                 if is_owned {
@@ -124,13 +150,11 @@ impl SlotHistory {
         }
     }
 
-    pub fn list_takeovers_since(&self, unix_minute: u32) -> Vec<SlotRange> {
-        let takeovers = self.takeovers.lock();
-        takeovers
-            .iter()
-            .filter(|(_, minute)| *minute >= unix_minute)
-            .map(|(range, _)| *range)
-            .collect()
+    /// Also returns the number of all takeovers of this process.
+    pub fn list_takeovers_since(&self, unix_minute: u32) -> (Vec<SlotRange>, u32) {
+        let Takeovers { assignments, count, .. } = &*self.takeovers.lock();
+        let recent = assignments.iter().filter(|(.., minute)| *minute >= unix_minute);
+        (recent.map(|(range, ..)| *range).collect(), *count)
     }
 
     pub fn was_owned_since(&self, slot: Slot, unix_minute: u32) -> bool {

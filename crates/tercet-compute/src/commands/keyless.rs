@@ -1,9 +1,12 @@
 //! Keeps commands without keys, which no slot's fence stops, from using outdated users or functions.
 
-use tercet_commands::{CommandResult, CommandSpec, Handler, ServerCommand};
+use std::time::Duration;
 
-use super::make_coded_error;
+use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, ServerCommand};
+
 use crate::session::SessionState;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Whether a command waits for `Node::confirm_metadata`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,27 +51,36 @@ impl SessionState {
     ) -> CommandResult {
         let (node, arrival) = (self.node, self.earlier_arrival);
         let confirmation = commands.into_iter().map(Confirmation::from_command).max();
-        let is_admitted = match confirmation.unwrap_or(Confirmation::Skipped) {
+        match confirmation.unwrap_or(Confirmation::Skipped) {
             Confirmation::Skipped if !node.may_have_stale_metadata(arrival.monotonic) => {
                 return Ok(());
             }
             Confirmation::Skipped => {
-                Box::pin(node.wait_for_current_metadata(arrival.monotonic)).await;
-                true
+                Box::pin(node.wait_for_current_metadata(arrival.monotonic)).await
             }
             _ if node.is_metadata_confirmed(arrival) => {
                 self.refresh_metadata();
                 return Ok(());
             }
-            confirmation => {
-                Box::pin(node.confirm_metadata(arrival)).await
-                    || confirmation == Confirmation::Attempted
-            }
-        };
+            Confirmation::Attempted => _ = Box::pin(node.confirm_metadata(arrival)).await,
+            Confirmation::Required => Box::pin(self.require_confirmation()).await?,
+        }
         self.refresh_metadata();
-        self.check_connected_after_delay()?;
-        is_admitted.then_some(()).ok_or_else(|| {
-            make_coded_error("CLUSTERDOWN This node cannot confirm its users and functions")
-        })
+        self.check_connected_after_delay().map_err(|_| make_unconfirmed_error())
     }
+
+    async fn require_confirmation(&self) -> CommandResult {
+        while !self.node.confirm_metadata(self.earlier_arrival).await {
+            if self.node.is_confirmation_overdue() || self.client.is_close_requested() {
+                return Err(make_unconfirmed_error());
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+        Ok(())
+    }
+}
+
+/// Clients would repeat a message with a retryable error after their later ones.
+fn make_unconfirmed_error() -> CommandError {
+    "the command was not executed, because this node cannot confirm its users and functions".into()
 }

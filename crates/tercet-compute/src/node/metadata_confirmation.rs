@@ -14,6 +14,7 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use rand::seq::IteratorRandom;
 use tercet_log::Time;
+use tercet_log::silence::MAX_SILENCE_TIMEOUT;
 use tercet_net::{Connection, Service};
 use tercet_wire::ClusterVersion;
 use tokio::sync::{Notify, watch};
@@ -22,7 +23,7 @@ use tokio::time::{sleep, timeout};
 use super::Node;
 use crate::metadata::{MetadataEntries, UPDATE_TIMEOUT};
 use crate::pubsub::UserSource;
-use crate::replication::{ClockReading, read_clocks};
+use crate::replication::{ClockReading, read_clocks, read_time};
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long one source of confirmation may take before the next is asked too.
@@ -56,7 +57,7 @@ impl Node {
         if self.is_metadata_confirmed(arrival) {
             return true;
         }
-        let has_lease = self.ownership.replicator.has_valid_lease(arrival);
+        let has_lease = self.ownership.replicator.has_valid_lease(read_clocks());
         if !has_lease && has_timed_out.load(SeqCst) {
             return false;
         }
@@ -77,6 +78,14 @@ impl Node {
                 false
             }
         }
+    }
+
+    /// Whether commands should stop waiting. A node without leases closes its connections soon after,
+    /// and clients would repeat unanswered messages out of order.
+    pub fn is_confirmation_overdue(&self) -> bool {
+        let query_time = *self.metadata_confirmation.query_time.borrow();
+        let renewal_time = self.ownership.replicator.get_latest_renewal_time();
+        read_time() > query_time.max(renewal_time) + MAX_SILENCE_TIMEOUT
     }
 
     /// Call before a new connection's session starts. The user `default` may have got a password.

@@ -210,6 +210,10 @@ impl Replicator {
         self.shared.leases.latest_lease.proves_ownership(arrival)
     }
 
+    pub fn get_latest_renewal_time(&self) -> Time {
+        self.shared.leases.latest_lease.get_renewal_time()
+    }
+
     pub fn poll_confirmed_lease(&self, arrival: ClockReading, waker: &Waker) -> Poll<()> {
         self.shared.leases.latest_lease.poll_ownership(arrival, waker)
     }

@@ -215,7 +215,7 @@ fn login_that_a_deposed_node_could_not_confirm_is_restricted_and_then_closed() {
     let is_accepted = client.call("AUTH alice old").as_error().is_none();
     client.assert_replies(
         "PUBLISH channel message\nMULTI\nPUBLISH channel message\nEXEC\nPING",
-        "-CLUSTERDOWN... | +OK | +QUEUED | -CLUSTERDOWN... | +PONG",
+        "-ERR the command was not... | +OK | +QUEUED | -ERR the command was not... | +PONG",
     );
     other_nodes.iter().for_each(|&index| cluster.resume(index));
     client.assert_closed();
@@ -232,6 +232,25 @@ fn node_without_slots_serves_commands_without_keys_while_the_controllers_are_dow
     cluster.kill_nodes(&cluster.find_nodes(Role::Controller));
     sleep(Duration::from_secs(2));
     Client::connect(address).assert_replies("PUBLISH channel message", "0");
+}
+
+#[test]
+fn unconfirmed_message_waits_and_gets_no_retryable_error() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    client.assert_replies("PUBLISH channel first", "0");
+    let peers = [Role::Storage, Role::Controller].map(|role| cluster.find_nodes(role)).concat();
+    peers.iter().for_each(|&index| cluster.pause(index));
+    sleep(Duration::from_millis(50));
+    client.send("PUBLISH channel second");
+    sleep(Duration::from_millis(1150));
+    peers.iter().for_each(|&index| cluster.resume(index));
+    // On a slow machine, the node may have given up or closed the connection.
+    let reply = client.0.receive().ok();
+    assert!(
+        reply.as_ref().and_then(Value::as_error).is_none_or(|error| error.starts_with("ERR")),
+        "{reply:?}"
+    );
 }
 
 #[test]

@@ -145,14 +145,21 @@ fn keys_on_each_node_covers_a_slot_that_moves_between_the_calls() {
 
 #[test]
 fn scan_is_complete_if_the_client_drops_a_failed_node() {
-    let (cluster, expected) = start_with_keys();
+    let (mut cluster, expected) = start_with_keys();
     let addresses = cluster.get_addresses(Role::Compute);
-    let mut scans = [1, 2].map(|index| NodeScan::open(&addresses[index]));
-    let mut actual = Keys::from_iter(scans.iter_mut().flat_map(NodeScan::read_page));
-    cluster.kill(cluster.find_nodes(Role::Compute)[0]);
-    wait_for_slot_count(&cluster, &addresses[0], 0);
-    scans.iter_mut().for_each(|scan| actual.extend(scan.read_rest()));
-    assert_complete(&actual, &expected);
+    for (failed_index, survivors) in [(1, [0, 2]), (0, [1, 2])] {
+        let (node, address) =
+            (cluster.find_nodes(Role::Compute)[failed_index], &addresses[failed_index]);
+        let slot_count = count_slots(&cluster, address);
+        let mut scans = survivors.map(|index| NodeScan::open(&addresses[index]));
+        let mut actual = Keys::from_iter(scans.iter_mut().flat_map(NodeScan::read_page));
+        cluster.kill(node);
+        wait_for_slot_count(&cluster, address, 0);
+        scans.iter_mut().for_each(|scan| actual.extend(scan.read_rest()));
+        assert_complete(&actual, &expected);
+        cluster.restart(node);
+        wait_for_slot_count(&cluster, address, slot_count);
+    }
 }
 
 #[test]

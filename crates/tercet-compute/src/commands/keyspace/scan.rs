@@ -24,6 +24,7 @@ const NODE_LIST_AGE_MINUTES: u32 = 10;
 const SLOT_BITS: u32 = SLOT_COUNT.ilog2();
 /// JavaScript clients hold a cursor in a number, which has 53 bits. This leaves 22 days.
 const MINUTE_COUNT: u32 = 1 << (f64::MANTISSA_DIGITS - SLOT_BITS - CURSOR_BITS);
+const TAKEOVER_MODULUS: u32 = 4;
 /// A call returns early after this many reads from storage.
 const MAX_READ_COUNT: usize = 64;
 const MAX_SLOTS_PER_READ: usize = 256;
@@ -32,17 +33,15 @@ const MAX_SLOTS_PER_READ: usize = 256;
 struct Cursor {
     slot: Slot,
     key_hash: u64,
-    /// The Unix minute of the scan's first call, rounded down. It is even until [`Self::rewind`].
+    /// The Unix minute of the scan's first call, lowered until it is congruent to the node's number of
+    /// takeovers, modulo [`TAKEOVER_MODULUS`].
     start_minute: u32,
 }
 
 impl Cursor {
     fn decode(cursor: u64, now_minute: u32) -> Self {
-        let start_minute = if cursor == 0 {
-            now_minute & !1
-        } else {
-            (cursor >> (SLOT_BITS + CURSOR_BITS)) as u32
-        };
+        let start_minute =
+            if cursor == 0 { now_minute } else { (cursor >> (SLOT_BITS + CURSOR_BITS)) as u32 };
         Self {
             slot: (cursor % SLOT_COUNT as u64) as Slot,
             key_hash: cursor >> SLOT_BITS << (u64::BITS - CURSOR_BITS),
@@ -51,13 +50,15 @@ impl Cursor {
         }
     }
 
-    /// Moves back to `slot`, once in a scan.
-    fn rewind(&mut self, slot: Slot) {
-        if self.start_minute.is_multiple_of(2) {
-            self.start_minute = self.start_minute.saturating_sub(1);
-            if slot < self.slot {
-                (self.slot, self.key_hash) = (slot, 0);
-            }
+    /// Moves back to the first of `takeovers`, if `takeover_count` has changed since the previous call.
+    fn rewind(&mut self, takeovers: &[SlotRange], takeover_count: u32) {
+        let difference = self.start_minute.wrapping_sub(takeover_count) % TAKEOVER_MODULUS;
+        self.start_minute = self.start_minute.saturating_sub(difference);
+        if let Some(slot) = takeovers.iter().map(|range| range.first).min()
+            && difference != 0
+            && slot < self.slot
+        {
+            (self.slot, self.key_hash) = (slot, 0);
         }
     }
 
@@ -182,10 +183,9 @@ impl ServerContext<'_> {
         let node = self.node;
         let since_minute = call.cursor.start_minute.saturating_sub(NODE_LIST_AGE_MINUTES);
         // A client may drop a failed node from its list, and continue on the others.
-        let takeovers = &node.slot_history.list_takeovers_since(call.cursor.start_minute);
-        if let Some(slot) = takeovers.iter().map(|range| range.first).min() {
-            call.cursor.rewind(slot);
-        }
+        let (takeovers, takeover_count) =
+            &node.slot_history.list_takeovers_since(call.cursor.start_minute);
+        call.cursor.rewind(takeovers, *takeover_count);
         let iter_slots_from = move |first: Slot| {
             let slots = SlotRange { first: first.max(slots.first), ..slots };
             slots.iter().filter(move |&slot| {
