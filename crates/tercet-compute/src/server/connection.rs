@@ -1,9 +1,12 @@
 //! Moves bytes between a session and its transport. A turn normally makes one read and one write
 //! system call.
 
+use std::future::poll_fn;
 use std::io;
+use std::time::Duration;
 
 use rustix::event::epoll::EventFlags;
+use tokio::time::timeout;
 
 use super::ConnectionCountGuard;
 use super::transport::{CLOSE_EVENTS, Transport};
@@ -15,6 +18,9 @@ pub(super) const MAX_WRITE_BYTES: usize = 256 << 10;
 /// Output up to this size is not divided. Interleaving the parts of many such replies lowers
 /// throughput and raises the latency of other connections (`journal/commands-go-wide.md`).
 const MAX_UNDIVIDED_BYTES: usize = 1 << 20;
+/// Input for a closed socket causes a reset. The client can then lose its last replies, and repeat
+/// their writes. So the socket stays open until the client closes it, or for this long.
+const LINGER_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) enum TurnEnd {
     /// The next turn needs a readiness event or a wake-up.
@@ -116,7 +122,14 @@ impl Connection {
 
     /// Must be polled with the session's waker.
     pub async fn close(mut self: Box<Self>) {
+        let is_killed = self.session.is_killed();
         self.transport.shut_down();
         self.session.close().await;
+        let Self { transport, session, _count_guard, .. } = *self;
+        drop(session);
+        if !is_killed {
+            let discard = poll_fn(|context| transport.poll_end_of_input(context.waker()));
+            _ = timeout(LINGER_TIMEOUT, discard).await;
+        }
     }
 }

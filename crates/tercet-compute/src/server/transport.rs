@@ -3,6 +3,7 @@
 use std::io::ErrorKind::WouldBlock;
 use std::io::{self, IoSlice, Read, Write};
 use std::net::TcpStream;
+use std::task::{Poll, Waker};
 
 use rustix::event::epoll::EventFlags;
 use rustix::net::{RecvFlags, SendFlags};
@@ -133,6 +134,16 @@ impl Transport {
     #[cold]
     pub fn acknowledge_input(&self) {
         _ = rustix::net::sockopt::set_tcp_quickack(&self.socket.stream, true);
+    }
+
+    /// Discards input. Poll it again after each readiness event.
+    pub fn poll_end_of_input(&self, waker: &Waker) -> Poll<()> {
+        match ignore_would_block((&self.socket.stream).read(&mut [0; 16 << 10])) {
+            Ok(Some(0)) | Err(_) => return Poll::Ready(()),
+            Ok(Some(_)) => waker.wake_by_ref(),
+            Ok(None) => {}
+        }
+        Poll::Pending
     }
 
     /// Makes one attempt, because a client that has stopped reading must not delay the close.

@@ -51,3 +51,21 @@ fn ioredis_gets_moved_for_a_script_that_a_handoff_stops() {
     client.assert_closed();
     Client::connect_to_owner(&cluster, "a").assert_replies("EXISTS a", "0");
 }
+
+/// If a write fails, Node.js discards the replies that it has not read, and ioredis repeats their commands.
+#[test]
+fn connection_that_the_node_closes_is_not_reset_before_its_replies_are_read() {
+    let cluster = crate::support::start_single_node();
+    let address = &cluster.get_addresses(tercet_testkit::Role::Compute)[0];
+    // The node waits only briefly, which an attempt can miss on a loaded machine.
+    let has_orderly_close = (0..20).any(|_| {
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream.write_all(b"QUIT\n").unwrap();
+        stream.read_to_end(&mut Vec::new()).unwrap();
+        (0..20).all(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+            stream.write_all(b"PING\n").is_ok()
+        })
+    });
+    assert!(has_orderly_close);
+}
