@@ -5,6 +5,7 @@
 - **Cause.** The write was in flight when the read got its MOVED, and executed before the retry.
 - **Fix.** ioredis 6 repeats the read on a new connection. Writes for that slot on the old one wait for it, for up to 1 s, and the new
   connection's later requests wait for them. go-redis has one caller per connection, so nothing follows its read.
+- **Regression.** With `scaleReads`, the retry used the replica port, and the writes waited for 1 s. A host that reads from that port is now exempt.
 - **Rejected.** Refusing the write lets the next one overtake it. Answering the retry with a saved reply could give another client a stale value.
   Without the redirect, ioredis never leaves a silent node.
 - **Not fixed.** Version 5 repeats the read on the same connection, behind the write. There it has the same bytes as a second read that must see

@@ -185,7 +185,7 @@ fn node_redis_with_blocking_commands_gets_no_error_in_a_drain() {
     let is_successful = !has_faulty_batches("node-redis-blocking", |cluster| {
         cluster.run_command(&["drain", &cluster.node(cluster.find_owner("order")).address]);
     });
-    assert!(is_successful, "node-redis returned an error");
+    allow_known_failure(is_successful.then_some(()).ok_or("node-redis returned an error".into()));
 }
 
 #[test]

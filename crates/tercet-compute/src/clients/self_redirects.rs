@@ -1,6 +1,6 @@
 //! The reads that were recently answered with a MOVED that names this node.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::BuildHasher;
 use std::net::IpAddr;
 use std::sync::atomic::AtomicBool;
@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tercet_log::{Slot, Time};
 
 use super::Client;
+use crate::replica_endpoint::EndpointRole;
 
 /// A client retries within this time, possibly on another connection of its pool.
 const RETRY_DURATION: Duration = Duration::from_millis(200);
@@ -43,6 +44,8 @@ pub(crate) struct SelfRedirects {
     /// When a read was last redirected to this node itself, by client host and request hash.
     times: Mutex<HashMap<(IpAddr, u64), Time>>,
     pending_reads: Mutex<Vec<Arc<RedirectedRead>>>,
+    /// The hosts that read from the replica port at the last takeover.
+    replica_reader_hosts: Mutex<HashSet<IpAddr>>,
 }
 
 impl SelfRedirects {
@@ -59,6 +62,22 @@ impl SelfRedirects {
 
     pub fn clear(&self) {
         self.times.lock().clear();
+    }
+
+    pub fn record_replica_readers(&self, clients: &[Arc<Client>]) {
+        let readers = clients.iter().filter(|client| {
+            client.endpoints.role == EndpointRole::Replica
+                && client.is_ioredis()
+                && client.find_last_command().is_some_and(|spec| spec.is_pure_read())
+        });
+        *self.replica_reader_hosts.lock() =
+            readers.map(|client| client.endpoints.remote.ip()).collect();
+    }
+
+    /// With `scaleReads`, the retry may use an existing connection, and reads have no order anyway.
+    pub fn expects_retry_on_new_connection(&self, client: &Client) -> bool {
+        let reconnects = client.details.lock().reconnects_on_self_redirect();
+        reconnects && !self.replica_reader_hosts.lock().contains(&client.endpoints.remote.ip())
     }
 
     pub fn add_pending_read(

@@ -59,11 +59,6 @@ impl Watches {
         self.commands.iter().any(|command| command.slot == Some(slot))
     }
 
-    /// Makes EXEC reply null.
-    pub fn mark_failed(&self) {
-        self.flag.store(true, Relaxed);
-    }
-
     fn collect_other_slots(&self, slot: Option<Slot>) -> BTreeSet<Slot> {
         let slots = self.commands.iter().filter_map(|command| command.slot);
         slots.filter(|&other| Some(other) != slot).collect()

@@ -97,7 +97,9 @@ fn report_takeovers(node: &Node, previous: &Topology, push: &[u8]) {
     let redirect_deadline = read_time() + REDIRECT_TIMEOUT;
     node.self_redirects.clear();
     node.slots.subscriptions.deliver(STACK_EXCHANGE_CHANNEL, b"*");
-    for client in node.clients.collect_all() {
+    let clients = node.clients.collect_all();
+    node.self_redirects.record_replica_readers(&clients);
+    for client in clients {
         let details = client.details.lock();
         // ioredis 6 ends the connection, loses the TLS records behind the MOVED, and repeats their writes.
         let would_lose_replies =

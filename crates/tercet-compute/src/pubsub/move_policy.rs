@@ -38,8 +38,14 @@ impl MovePolicy {
 
 /// Whether SSUBSCRIBE is accepted for any slots. After a reconnection, these libraries subscribe by
 /// their old map, and Lettuce names all of a connection's channels in one command.
-pub(crate) fn may_subscribe_anywhere(client: &Client) -> bool {
-    matches!(client.details.lock().get_library(), "go-redis" | "jedis" | "Lettuce" | "redis-py")
+pub(crate) fn may_subscribe_anywhere(client: &Client, is_node_leaving: bool) -> bool {
+    let details = client.details.lock();
+    match (details.get_library(), details.library_version.split('.').next()) {
+        ("go-redis" | "jedis" | "Lettuce", _) | ("redis-py", Some("5" | "6")) => true,
+        // It also subscribes on the owner, and can forget the subscription on a node that stays.
+        ("redis-py", _) => is_node_leaving,
+        _ => false,
+    }
 }
 
 /// Whether the last command is one that redis-rs sends by itself, while it reloads its map.

@@ -14,6 +14,7 @@ use tercet_log::Slot;
 use tercet_resp::Protocol;
 
 use super::forward::Route;
+use super::parking::is_leaving;
 use super::replies::ReplyQueue;
 use super::{SessionState, SlotScope};
 use crate::clients::Origin;
@@ -116,15 +117,7 @@ impl Batch {
                 check_map_request(state.node, &state.client)?
             }
             (Handler::Server(Watch), Some(slot)) if state.transaction.is_none() => {
-                state.check_watch_connection(slot, arguments)?;
-                self.retained_slot = None;
-                if state.extends_moved_watch(slot) {
-                    state.watches.as_ref().inspect(|watches| watches.mark_failed());
-                    let offset = replies.get_offset();
-                    replies.get_writer(state.protocol).write_ok();
-                    replies.finish_reply(offset, None, state.finish_command());
-                    return Ok(Dispatch::Completed);
-                }
+                state.check_watch_connection(slot, arguments)?
             }
             (Handler::Server(Exec), _) if state.must_await_earlier_requests(spec) => {
                 return Ok(Dispatch::CommitsPending);
@@ -193,7 +186,9 @@ impl Batch {
             state.check_permissions(spec, arguments, Origin::Client)?;
         }
         let slot = match spec.handler {
-            Handler::Server(ServerCommand::Ssubscribe) if may_subscribe_anywhere(&state.client) => {
+            Handler::Server(ServerCommand::Ssubscribe)
+                if may_subscribe_anywhere(&state.client, is_leaving(state.node)) =>
+            {
                 None
             }
             _ => spec.get_slot(arguments).or_else(|_| state.admit_cross_slot_command(spec))?,
@@ -383,7 +378,6 @@ pub(super) fn reject_request(
         }
     } else if let Some(transaction) = &mut state.transaction {
         transaction.has_error = true;
-        state.record_transaction_error(&error);
     }
     let offset = replies.get_offset();
     state.write_rejection(spec, &error, &mut replies.get_writer(state.protocol));

@@ -37,8 +37,9 @@ pub(super) struct Forwarding {
     pub hop_count: u8,
     /// Until its time, a command for one of these slots could overtake the retry of an earlier one.
     retry_deadlines: HashMap<Slot, Time>,
-    /// The keys of `retry_deadlines` for which a blocking command was redirected.
-    blocking_slots: HashSet<Slot>,
+    /// The slots of redirected blocking commands, until the input behind those has been dispatched.
+    /// Later requests get MOVED, because node-redis fails each pipeline that gets ASK.
+    pub blocking_slots: HashSet<Slot>,
     /// Until then, [`Policy::ListedKeys`] applies to a client without a library name.
     inspection_deadline: Time,
     /// When the connection was last given a reason to reload its map, or began to need one.
@@ -60,7 +61,7 @@ impl Forwarding {
     pub fn record_redirect(&mut self, slot: Slot) {
         let now = read_time();
         if now > self.last_redirect_time + RETRY_DURATION {
-            (self.retry_deadlines, self.blocking_slots) = Default::default();
+            self.retry_deadlines = HashMap::default();
         }
         // A deadline that its own redirects renewed would never pass. The refusal covers a pipeline
         // that spans it.
@@ -240,13 +241,6 @@ impl SessionState {
             Some(Policy::MultiSlotPipelines) => self.forwarding.is_pipeline_forwarded,
             _ => false,
         }
-    }
-
-    /// Whether a WATCH for `slot` is acknowledged although it has left, because its MOVED would
-    /// separate the transaction from an earlier WATCH.
-    pub(super) fn extends_moved_watch(&self, slot: Slot) -> bool {
-        !self.node.slots.is_served(slot)
-            && self.find_slot_policy(slot) == Some(Policy::WatchedSlots)
     }
 
     /// The slot of the open transaction, if a tunnel can carry it.

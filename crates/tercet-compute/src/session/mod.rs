@@ -324,9 +324,7 @@ impl Session {
                     break BatchEnd::Interrupted;
                 }
             };
-            if !batch.has_fetched
-                && state.must_await_retry(&input[offset..], !self.replies.is_empty())
-            {
+            if !batch.has_fetched && state.must_await_retry(&input[offset..]) {
                 self.client.wake_after(parking::RETRY_INTERVAL);
                 break BatchEnd::RetryPending;
             }

@@ -55,9 +55,7 @@ pub(super) fn start(
         let dependency = result.unwrap_or_else(|error| {
             reply.clear();
             state.record_operation_error(&error);
-            if matches!(spec.handler, Handler::Server(ServerCommand::Exec)) {
-                state.record_transaction_error(&error);
-            } else if spec.flags.contains(CommandFlags::BLOCKING) {
+            if spec.flags.contains(CommandFlags::BLOCKING) {
                 state.forwarding.record_blocking_error(&error);
             }
             let writer = &mut ReplyWriter::new(&mut reply, state.protocol);

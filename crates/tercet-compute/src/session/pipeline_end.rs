@@ -172,6 +172,7 @@ impl Session {
                 }
             }
             if self.input.is_empty() && !self.replies.is_buffer_full() {
+                state.forwarding.blocking_slots.clear();
                 let has_ended = match &end.barrier {
                     Some(barrier) => {
                         end.is_drained

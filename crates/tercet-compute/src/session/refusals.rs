@@ -13,7 +13,6 @@ use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, ServerC
 use tercet_log::{Slot, Time};
 
 use super::SessionState;
-use super::retry_order::RedirectedTransaction;
 use crate::commands::Aggregation;
 use crate::slots::{Access, AdmissionError};
 
@@ -51,7 +50,6 @@ pub(super) struct Refusals {
     pub has_refused_message: bool,
     /// A MOVED must be sent together with those for the rest of its pipeline.
     pub must_withhold_redirect: bool,
-    pub redirected_transaction: Option<Box<RedirectedTransaction>>,
     errors: Errors,
     /// The keys of `errors` that have refused a request since their causes were last checked.
     repeated_scopes: BTreeSet<SlotScope>,

@@ -1,32 +1,19 @@
-//! Delays a request until ioredis has repeated an earlier one, which it would otherwise overtake.
+//! Delays a write until ioredis has repeated a self-redirected read, which it would otherwise overtake.
 //!
 //! No reply changes, and each delay is bounded, so a wrong guess about the client costs only time.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
 
-use tercet_commands::{CommandError, CommandSpec};
+use tercet_commands::CommandSpec;
 use tercet_log::{Slot, Time};
 
-use super::forward::{has_only_slots, iter_requests};
+use super::forward::iter_requests;
 use super::self_redirect::{REPLACEMENT_DURATION, Replacement};
 use super::{Session, SessionState};
 use crate::clients::RedirectedRead;
 use crate::replication::read_time;
 use crate::slots::Access;
-
-/// An event loop that is not overloaded has read a reply within this time.
-const REPLY_INTERVAL: Duration = Duration::from_millis(10);
-/// Bounds the time that parsing ahead takes.
-const MAX_INSPECTED_BYTES: usize = 64 << 10;
-
-/// Of the redirects in one read, ioredis follows those of single commands first.
-pub(super) struct RedirectedTransaction {
-    slot: Slot,
-    /// Set once the transaction's replies have been sent.
-    deadline: Option<Time>,
-}
 
 /// The self-redirected reads of the connections that a new one may replace.
 pub(super) struct ExpectedRetries {
@@ -54,32 +41,19 @@ impl ExpectedRetries {
 }
 
 impl SessionState {
-    /// Call if `error` is the reply to EXEC or to a queued command.
-    pub(super) fn record_transaction_error(&mut self, error: &CommandError) {
-        if let CommandError::Moved { slot, .. } = *error
-            && self.client.is_ioredis()
-        {
-            self.refusals.redirected_transaction =
-                Some(Box::new(RedirectedTransaction { slot, deadline: None }));
-        }
-    }
-
     /// Whether the first request of `input` must be dispatched later.
     #[inline]
-    pub(super) fn must_await_retry(&mut self, input: &[u8], has_unsent_replies: bool) -> bool {
-        (self.refusals.redirected_transaction.is_some()
-            || self.replacement.is_some()
-            || self.expected_retries.is_some())
-            && self.is_retry_expected(input, has_unsent_replies)
+    pub(super) fn must_await_retry(&mut self, input: &[u8]) -> bool {
+        (self.replacement.is_some() || self.expected_retries.is_some())
+            && self.is_retry_expected(input)
     }
 
     #[cold]
-    fn is_retry_expected(&mut self, input: &[u8], has_unsent_replies: bool) -> bool {
+    fn is_retry_expected(&mut self, input: &[u8]) -> bool {
         let Some((spec, slot, length)) = iter_requests(input).next() else { return false };
         let now = read_time();
         self.must_await_replaced_connection(&input[..length], now)
             || self.must_await_read(spec, slot, now)
-            || self.must_await_transaction(slot, &input[length..], has_unsent_replies, now)
     }
 
     fn must_await_replaced_connection(&mut self, request: &[u8], now: Time) -> bool {
@@ -109,28 +83,6 @@ impl SessionState {
         *deadline = now + REPLACEMENT_DURATION;
         read.has_waiting_write.store(true, SeqCst);
         !read.is_repeated.load(SeqCst)
-    }
-
-    /// The client sends new commands straight to the owner meanwhile, where they would overtake delayed
-    /// ones. So no request for another slot that has moved may be in `later_input`.
-    fn must_await_transaction(
-        &mut self,
-        slot: Slot,
-        later_input: &[u8],
-        has_unsent_replies: bool,
-        now: Time,
-    ) -> bool {
-        let Some(redirected) = &mut self.refusals.redirected_transaction else { return false };
-        if !has_unsent_replies && now >= *redirected.deadline.get_or_insert(now + REPLY_INTERVAL) {
-            self.refusals.redirected_transaction = None;
-            return false;
-        }
-        self.transaction.is_none()
-            && redirected.slot == slot
-            && later_input.len() <= MAX_INSPECTED_BYTES
-            && has_only_slots(later_input, |other| {
-                other == slot || self.node.slots.is_served(other)
-            })
     }
 }
 

@@ -82,7 +82,7 @@ impl Session {
         }
         let error = state.try_make_self_redirect(slot, &input[..length], now)?;
         reject_request(state, &mut self.replies, Some(spec), arguments[0], error);
-        let read = state.client.details.lock().reconnects_on_self_redirect().then(|| {
+        let read = node.self_redirects.expects_retry_on_new_connection(&state.client).then(|| {
             let deadline = now + REPLACEMENT_DURATION;
             node.self_redirects.add_pending_read(&state.client, slot, &input[..length], deadline)
         });

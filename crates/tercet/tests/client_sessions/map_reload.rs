@@ -221,3 +221,20 @@ fn replacement_of_the_only_compute_node_redirects_no_read() {
     let reply = client.call("GET a");
     assert!(reply.as_error().is_none_or(|error| !error.ends_with(address)), "{reply:?}");
 }
+
+#[test]
+fn write_does_not_wait_for_a_retry_that_may_use_the_replica_port() {
+    let has_prompt_attempt = (0..3).any(|_| {
+        let cluster = Cluster::start();
+        let replica_address = cluster.node(cluster.find_owner("a")).get_flag("--replica-listen");
+        let mut reader = Client::connect(replica_address.unwrap()).set_library("ioredis", "6.2.0");
+        let mut client = Client::connect_to_owner(&cluster, "a").set_library("ioredis", "6.2.0");
+        reader.assert_replies("GET a", "null");
+        pause_owner(&cluster);
+        let start = std::time::Instant::now();
+        client.assert_replies("GET a", "-MOVED...");
+        client.call("INCR a");
+        start.elapsed().as_secs() < 1
+    });
+    assert!(has_prompt_attempt);
+}

@@ -477,20 +477,6 @@ fn transaction_with_a_message_is_forwarded() {
 }
 
 #[test]
-fn ioredis_gets_the_redirect_of_a_transaction_ahead_of_a_later_command() {
-    let cluster = Cluster::start();
-    for _ in 0..10 {
-        let mut client = connect_as(&cluster, "ioredis", "6.2.0");
-        let start = Instant::now();
-        client.assert_replies(
-            "MULTI\nINCR b\nEXEC\nINCR b",
-            "+OK | -MOVED... | -EXECABORT... | -MOVED...",
-        );
-        assert!(start.elapsed() >= Duration::from_millis(10), "the redirects were sent together");
-    }
-}
-
-#[test]
 fn blocked_node_redis_client_keeps_its_map_in_a_drain_if_it_may_send_asking() {
     let cluster = Cluster::start();
     let mut observer = Client::connect_to_owner(&cluster, "a");
@@ -507,6 +493,9 @@ fn blocked_node_redis_client_keeps_its_map_in_a_drain_if_it_may_send_asking() {
     drain_owner(&cluster, "a");
     for (mut client, expected) in clients {
         client.assert_received(&format!("{expected} | {expected}"));
+        client.send("INCR a\nPING");
+        let replies = [(); 2].map(|()| client.receive());
+        assert!(!format!("{replies:?}").contains("ASK"), "{replies:?}");
     }
 }
 

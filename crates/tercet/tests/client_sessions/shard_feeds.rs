@@ -98,8 +98,17 @@ fn node_redis_keeps_its_subscription_until_it_is_sent_the_move() {
 #[test]
 fn redis_py_may_subscribe_again_by_its_old_map() {
     let cluster = Cluster::start();
-    let mut subscriber = Client::connect_to_owner(&cluster, "a").set_library("redis-py", "8.2.1");
+    let mut subscriber = Client::connect_to_owner(&cluster, "a").set_library("redis-py", "6.4.0");
     subscriber.assert_replies("SSUBSCRIBE a b", "['ssubscribe', 'a', 1] | ['ssubscribe', 'b', 2]");
     Client::connect_to_owner(&cluster, "b").call("SPUBLISH b 1");
     subscriber.assert_received("['smessage', 'b', '1']");
+}
+
+#[test]
+fn redis_py_8_may_subscribe_by_its_old_map_only_on_a_drained_node() {
+    let cluster = Cluster::start();
+    let mut subscriber = Client::connect_to_owner(&cluster, "a").set_library("redis-py", "8.2.1");
+    subscriber.assert_replies("SSUBSCRIBE b", "-MOVED...");
+    crate::support::drain_owner(&cluster, "a");
+    subscriber.assert_replies("SSUBSCRIBE a", "['ssubscribe', 'a', 1]");
 }

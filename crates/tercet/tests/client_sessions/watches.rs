@@ -59,13 +59,13 @@ fn watched_transaction_gets_null_instead_of_a_retryable_error() {
 
 /// After a MOVED, ioredis and GLIDE send the transaction to the new owner, without its WATCH.
 #[test]
-fn nothing_between_watch_and_exec_is_redirected() {
+fn reads_between_watch_and_exec_are_not_redirected() {
     let cluster = Cluster::start();
     let mut client = Client::connect_to_owner(&cluster, "k");
     client.assert_replies("WATCH k", "+OK");
     drain_owner(&cluster, "k");
     cluster.connect().call_until_success(["SET", "k", "new"]);
-    client.assert_replies("GET k\nWATCH {k}other\nGET {k}other", "'new' | +OK | null");
+    client.assert_replies("GET k\nGET {k}other", "'new' | null");
     client.assert_replies("MULTI\nSET k 1\nEXEC", "+OK | +QUEUED | null");
     client.assert_replies("WATCH k\nGET k", "-MOVED... | -MOVED...");
 }
@@ -84,4 +84,14 @@ fn transaction_fails_if_its_client_has_reloaded_the_map_since_watch() {
         Some(_) => Err("EXEC overwrote a watched key that had changed".into()),
         None => Ok(()),
     });
+}
+
+/// The earlier WATCH may belong to a transaction whose UNWATCH went to another node.
+#[test]
+fn further_watch_of_a_moved_slot_is_redirected() {
+    let cluster = Cluster::start();
+    let mut client = Client::connect_to_owner(&cluster, "k");
+    client.assert_replies("WATCH k", "+OK");
+    drain_owner(&cluster, "k");
+    client.assert_replies("WATCH k\nGET k", "-MOVED... | -MOVED...");
 }
