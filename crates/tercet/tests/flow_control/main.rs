@@ -102,8 +102,7 @@ fn large_record_commits_however_long_it_takes_while_other_slots_are_served() {
     assert!(cluster.connect().call_until_success(["GET", "large"]).as_bytes() == Some(&value));
 }
 
-#[test]
-fn drain_waits_for_a_large_record_and_moves_the_other_slots_meanwhile() {
+fn start_slow_cluster_with_two_owners() -> Cluster {
     let mut cluster = Cluster::builder().compute_nodes(2).start();
     slow_down_links(&mut cluster);
     wait_until("a healthy and stable cluster", DEFAULT_TIMEOUT, || {
@@ -111,6 +110,12 @@ fn drain_waits_for_a_large_record_and_moves_the_other_slots_meanwhile() {
             serde_json::from_str(&cluster.run_command(&["status", "--json"])).unwrap();
         status["condition"] == "healthy" && status["is_stable"] == true
     });
+    cluster
+}
+
+#[test]
+fn drain_waits_for_a_large_record_and_moves_the_other_slots_meanwhile() {
+    let cluster = start_slow_cluster_with_two_owners();
     let neighbor_key = (0..)
         .map(|index| index.to_string())
         .find(|key| hash_slot(key.as_bytes()) == hash_slot(b"large") + 1)
@@ -139,6 +144,33 @@ fn drain_waits_for_a_large_record_and_moves_the_other_slots_meanwhile() {
         assert_eq!(client.call(["INCR", "{large}:counter"]).as_integer(), Some(1));
         assert_eq!(large_write.join().unwrap().as_integer(), Some(length));
     });
+}
+
+#[test]
+fn drain_does_not_delay_idle_slots_while_many_others_commit() {
+    const WRITE_COUNT: usize = 120;
+    let cluster = start_slow_cluster_with_two_owners();
+    let mut client = cluster.connect();
+    let address = client.find_owner_address("idle").unwrap();
+    let mut reader = client.connect_to_owner("idle").unwrap();
+    let value = "x".repeat(5 * BYTES_PER_SECOND / WRITE_COUNT);
+    let keys = (0..).map(|index| index.to_string());
+    let keys = keys.filter(|key| client.find_owner_address(key).unwrap() == address);
+    let _writers = Vec::from_iter(keys.take(WRITE_COUNT).map(|key| {
+        let mut writer = tercet_testkit::Connection::open(&address).unwrap();
+        writer.send(["SET", &key, &value]).unwrap();
+        writer
+    }));
+    cluster.run_command(&["drain", &address, "--no-wait"]);
+    let mut max_delay = Duration::ZERO;
+    wait_until("the idle slot has moved", DEFAULT_TIMEOUT, || {
+        let start_time = Instant::now();
+        let reply = reader.call(["GET", "idle"]);
+        max_delay = max_delay.max(start_time.elapsed());
+        reply.as_error().is_some_and(|error| error.starts_with("MOVED"))
+    });
+    let outcome = (max_delay < Duration::from_secs(1)).then_some(());
+    tercet_testkit::allow_known_failure(outcome.ok_or(format!("GET took {max_delay:?}")));
 }
 
 #[test]
