@@ -25,8 +25,8 @@ pub use hasher::{KeyHasher, hash_member};
 pub use page_pool::{get_slab_bytes, register_serving_thread};
 pub use slab::get_fragmented_bytes;
 pub use table::{
-    CURSOR_BITS, FINGERPRINT_BITS, FetchTicket, Garbage, KeyBuilder, LoadedKey, LoadedSegment,
-    MissingNames, Residency, ScanTicket, SegmentBuilder, SlotTable,
+    CURSOR_BITS, DefragmentationCursor, FINGERPRINT_BITS, FetchTicket, Garbage, KeyBuilder,
+    LoadedKey, LoadedSegment, MissingNames, Residency, ScanTicket, SegmentBuilder, SlotTable,
 };
 pub use transaction::{
     AccessError, ExpiryUpdate, HashWriter, KeyEvent, KeyMetadata, ListWriter, SetWriter,

@@ -7,7 +7,7 @@ use std::ptr::NonNull;
 use tercet_prefetch::PrefetchQueue;
 
 use crate::hash_index::Item;
-use crate::memory::Buffer;
+use crate::memory::{Buffer, MAX_SHARED_PAGE_BYTES};
 use crate::slab;
 
 const HEADER_BYTES: usize = size_of::<u16>();
@@ -15,8 +15,6 @@ const HEADER_BYTES: usize = size_of::<u16>();
 const MIN_LONG_LENGTH: usize = u16::MAX as usize;
 /// Keeps the header 16-aligned.
 const PREFIX_BYTES: usize = 16;
-/// jemalloc gives a larger block pages of its own.
-const MAX_SHARED_PAGE_BYTES: usize = 14 << 10;
 const TAG_SHIFT: u32 = 48;
 const SIZE_HINT_MASK: usize = 15;
 const SIZE_HINT_UNIT: usize = 128;

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use tercet_data::{SlotTable, get_fragmented_bytes};
+use tercet_data::{DefragmentationCursor, SlotTable, get_fragmented_bytes};
 use tercet_log::{SLOT_COUNT, Slot};
 
 use super::allocator::{allocate_compactly, read_fragmented_bytes};
@@ -26,9 +26,10 @@ const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Defragmenter {
-    /// The slot and scan cursor of the running pass.
-    position: Option<(Slot, u64)>,
-    /// What the last pass could not free, for example in the pages of large collections.
+    /// The slot of the running pass.
+    position: Option<Slot>,
+    cursor: DefragmentationCursor,
+    /// What the last pass could not free.
     residual_bytes: u64,
     measurement_time: Option<Instant>,
     step_count: usize,
@@ -53,7 +54,7 @@ impl Defragmenter {
             self.residual_bytes = self.residual_bytes.min(fragmented_bytes);
             let is_due = used_bytes + fragmented_bytes > limit_bytes / 100 * MIN_USAGE_PERCENT
                 && fragmented_bytes - self.residual_bytes > min_growth_bytes;
-            self.position = is_due.then_some((0, 0));
+            self.position = is_due.then_some(0);
         }
         if self.position.is_none() {
             return false;
@@ -62,7 +63,7 @@ impl Defragmenter {
         allocate_compactly(arenas[self.step_count % arenas.len()], || {
             for _ in 0..VISITS_PER_STEP {
                 self.position =
-                    self.position.and_then(|(slot, cursor)| visit_slot(slots, slot, cursor));
+                    self.position.and_then(|slot| visit_slot(slots, slot, &mut self.cursor));
             }
         });
         if self.position.is_none() {
@@ -75,13 +76,16 @@ impl Defragmenter {
     }
 }
 
-/// Returns the next position, unless the pass is complete.
-fn visit_slot(slots: &(dyn SlotStore + 'static), slot: Slot, cursor: u64) -> Option<(Slot, u64)> {
+/// Returns the slot of the next visit, unless the pass is complete.
+fn visit_slot(
+    slots: &(dyn SlotStore + 'static),
+    slot: Slot,
+    cursor: &mut DefragmentationCursor,
+) -> Option<Slot> {
     let defragment = |table: &mut SlotTable| table.defragment_entries(cursor, KEYS_PER_VISIT);
-    match slots.blocking_with_table(slot, defragment) {
-        None | Some(0) => (slot + 1..SLOT_COUNT as Slot)
-            .find(|&slot| slots.get_usage(slot).key_count > 0)
-            .map(|slot| (slot, 0)),
-        Some(cursor) => Some((slot, cursor)),
+    if slots.blocking_with_table(slot, defragment) == Some(true) {
+        return Some(slot);
     }
+    *cursor = DefragmentationCursor::default();
+    (slot + 1..SLOT_COUNT as Slot).find(|&slot| slots.get_usage(slot).key_count > 0)
 }

@@ -327,6 +327,15 @@ impl<T: Item> HashIndex<T> {
         self.scan_aligned(cursor, count, 0, visit)
     }
 
+    /// Returns about `count` positions from `cursor` on, and the next cursor.
+    pub fn scan_positions(&self, cursor: u64, count: usize) -> (Vec<Position>, u64) {
+        let mut positions = Vec::new();
+        let next_cursor = self.scan(cursor, count, |item, hash_prefix| {
+            positions.extend(self.find(hash_prefix, |other| std::ptr::eq(item, other)));
+        });
+        (positions, next_cursor)
+    }
+
     /// Like [`Self::scan`], but the next cursor has no bit of `suffix_mask`.
     #[inline]
     pub fn scan_aligned<'a>(

@@ -6,6 +6,7 @@
 //! length prefix, so a scan skips an entry without reading its items.
 
 use super::StreamId;
+use crate::memory::relocate_buffer;
 use crate::varint;
 
 /// The defaults of Redis's `stream-node-max-entries` and `stream-node-max-bytes`.
@@ -64,6 +65,10 @@ pub(super) struct Chunk {
 }
 
 impl Chunk {
+    pub fn relocate_bytes(&mut self) {
+        relocate_buffer(&mut self.bytes);
+    }
+
     pub(super) fn new(id: StreamId, items: &[u8]) -> Self {
         let mut bytes = Vec::with_capacity(items.len() + 16);
         append_item_list(&mut bytes, decode_items(items).step_by(2));

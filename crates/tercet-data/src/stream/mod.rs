@@ -41,6 +41,11 @@ pub struct Stream {
 }
 
 impl Stream {
+    /// Returns `None` if `index` is past the end.
+    pub(crate) fn relocate_chunk(&mut self, index: usize) -> Option<()> {
+        self.chunks.get_mut(index).map(Chunk::relocate_bytes)
+    }
+
     pub fn len(&self) -> usize {
         self.length
     }

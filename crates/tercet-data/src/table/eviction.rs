@@ -1,4 +1,4 @@
-//! CLOCK eviction of values, names and tombstones, and defragmentation.
+//! CLOCK eviction of values, names and tombstones.
 
 use super::fingerprints::{SUFFIX_MASK, State};
 use super::unnamed::derive_state;
@@ -10,15 +10,6 @@ use crate::hash_index::{HashIndex, Position};
 /// A key that expires this soon keeps its name, which would otherwise be read again at once.
 const MIN_FINGERPRINT_TTL_MS: u64 = 1000;
 
-/// Returns about `count` positions from `cursor` on, and the next cursor.
-fn scan_positions(entries: &HashIndex<Entry>, cursor: u64, count: usize) -> (Vec<Position>, u64) {
-    let mut positions = Vec::new();
-    let next_cursor = entries.scan(cursor, count, |entry, hash_prefix| {
-        positions.extend(entries.find(hash_prefix, |other| std::ptr::eq(entry, other)));
-    });
-    (positions, next_cursor)
-}
-
 /// Advances `cursor` over about `count` entries and clears their reference bits. Returns the keys
 /// of those that had none, or all if `is_forced`.
 fn advance_clock(
@@ -28,7 +19,7 @@ fn advance_clock(
     is_forced: bool,
 ) -> Vec<Vec<u8>> {
     let positions;
-    (positions, *cursor) = scan_positions(entries, *cursor, count);
+    (positions, *cursor) = entries.scan_positions(*cursor, count);
     let mut keys = Vec::new();
     for position in positions {
         let entry = &mut entries[position];
@@ -42,14 +33,6 @@ fn advance_clock(
 }
 
 impl SlotTable {
-    /// Visits about `visit_count` entries from `cursor` on, and moves them out of sparse slab
-    /// pages. Returns the next cursor, which is 0 at the end.
-    pub fn defragment_entries(&mut self, cursor: u64, visit_count: usize) -> u64 {
-        let (positions, next_cursor) = scan_positions(&self.entries, cursor, visit_count);
-        positions.into_iter().for_each(|position| self.entries[position].relocate());
-        next_cursor
-    }
-
     /// The number of visits in which [`Self::evict_cold_keys`] passes over the whole table.
     pub fn count_eviction_candidates(&self) -> usize {
         let tombstones = self.unnamed.as_ref().map(|unnamed| &unnamed.tombstones.entries);

@@ -1,5 +1,6 @@
 //! The keys of one slot.
 
+mod defragmentation;
 mod eviction;
 mod expiry;
 mod fingerprints;
@@ -11,6 +12,7 @@ pub(crate) mod scans;
 mod unnamed;
 pub(crate) mod versions;
 
+pub use defragmentation::DefragmentationCursor;
 pub use fingerprints::FINGERPRINT_BITS;
 pub use loading::{KeyBuilder, LoadedKey, LoadedSegment, SegmentBuilder};
 pub use residency::{FetchTicket, Residency};

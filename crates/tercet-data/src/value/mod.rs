@@ -59,6 +59,23 @@ pub(crate) enum LargeValue {
 }
 
 impl LargeValue {
+    /// Moves about `count` blocks from `cursor` on out of sparse pages. Returns the next cursor, which
+    /// is 0 at the end.
+    pub fn relocate_blocks(&mut self, cursor: u64, count: usize) -> u64 {
+        if let Self::Map(map) = self {
+            return map.relocate_pairs(cursor, count);
+        }
+        // The cursor can be that of a map which this value has replaced.
+        let end = cursor.saturating_add(count as u64);
+        let relocate_block = |index| match self {
+            Self::List(list) => list.relocate_chunk(index as usize),
+            Self::SortedSet(tree) => tree.relocate_leaf(u32::try_from(index).ok()?),
+            Self::Stream(stream) => stream.relocate_chunk(index as usize),
+            Self::String(_) | Self::Map(_) => None,
+        };
+        (cursor..end).try_for_each(relocate_block).map_or(0, |()| end)
+    }
+
     pub fn memory_bytes(&self) -> usize {
         size_of::<Self>()
             + match self {

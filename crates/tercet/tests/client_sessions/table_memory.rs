@@ -85,6 +85,15 @@ fn one_field_of_an_oversized_hash_is_read_within_the_limit() {
 fn sparse_pages_of_large_hashes_stay_within_the_limit() {
     let cluster = configure_single_node().env("TERCET_MAX_MEMORY", "100MB").start();
     let mut client = cluster.connect();
+    let fill = "for n = 1, 20000 do redis.call('RPUSH', '{t}list', n) redis.call('ZADD', '{t}board', n, n) \
+        redis.call('SADD', '{t}set', n) redis.call('XADD', '{t}stream', n, 'f', n) end \
+        redis.call('ZREMRANGEBYRANK', '{t}board', 5000, 15000)";
+    client.call_until_success(["EVAL", fill, "1", "t"]);
+    let read_other_types = || {
+        ["LRANGE {t}list 0 -1", "ZRANGE {t}board 0 -1", "SORT_RO {t}set", "XRANGE {t}stream - +"]
+            .map(|command| cluster.connect().call_until_success(Vec::from_iter(command.split(' '))))
+    };
+    let expected = read_other_types();
     // Each hash uses another block size, and keeps every eighth field.
     let script = "local value = ('x'):rep(ARGV[1]) local count = 40e6 / #value \
         for n = 1, count do redis.call('HSET', KEYS[1], n, value) end \
@@ -93,14 +102,11 @@ fn sparse_pages_of_large_hashes_stay_within_the_limit() {
         client.call_until_success(["EVAL", script, "1", size, size]);
     }
     let mut client = Client::connect_to_first(&cluster);
-    let mut resident_bytes = 0;
-    let is_compacted = (0..50).any(|_| {
-        std::thread::sleep(Duration::from_millis(100));
-        resident_bytes = client.read_info_counter("used_memory_rss");
-        resident_bytes <= 260 * MEGABYTE
+    // jemalloc returns free pages over 10 s.
+    wait_until("the sparse pages are released", DEFAULT_TIMEOUT, || {
+        client.read_info_counter("used_memory_rss") <= 260 * MEGABYTE
     });
-    let symptom = format!("the resident size is {resident_bytes} bytes");
-    allow_known_failure(if is_compacted { Ok(()) } else { Err(symptom) });
+    assert!(read_other_types() == expected, "relocation has changed a value");
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use super::packed::{self, PackedList};
 use super::{End, remove_packed_matches};
+use crate::memory::relocate_buffer;
 use crate::value::MAX_PACKED_BYTES;
 use crate::value::size::MaxBlockSize;
 
@@ -42,6 +43,11 @@ pub(crate) struct ChunkedList {
 impl ChunkedList {
     pub fn len(&self) -> usize {
         self.element_count
+    }
+
+    /// Returns `None` if `index` is past the end.
+    pub fn relocate_chunk(&mut self, index: usize) -> Option<()> {
+        self.chunks.get_mut(index).map(|chunk| relocate_buffer(&mut chunk.bytes))
     }
 
     pub fn heap_bytes(&self) -> usize {

@@ -52,6 +52,13 @@ impl LargeMap {
         self.pairs.len()
     }
 
+    /// Returns the next cursor of the scan.
+    pub fn relocate_pairs(&mut self, cursor: u64, count: usize) -> u64 {
+        let (positions, next_cursor) = self.pairs.scan_positions(cursor, count);
+        positions.into_iter().for_each(|position| self.pairs[position].relocate());
+        next_cursor
+    }
+
     pub fn heap_bytes(&self) -> usize {
         let deadline_bytes =
             self.deadlines.as_ref().map_or(0, |tree| size_of::<Tree>() + tree.heap_bytes());

@@ -91,6 +91,11 @@ impl Tree {
         self.index.references.len()
     }
 
+    /// Returns `None` if no leaf has had `leaf_id` or a later ID.
+    pub fn relocate_leaf(&mut self, leaf_id: u32) -> Option<()> {
+        self.leaves.get(leaf_id).is_some().then(|| self.leaves[leaf_id].bytes.relocate())
+    }
+
     pub fn heap_bytes(&self) -> usize {
         self.content_bytes
             + self.index.references.heap_bytes()
