@@ -10,6 +10,7 @@
   Forwarding would be worse, since fred repeats executed commands when it drops the node.
 - **Second cause.** After that fix, the second command of a pipeline overtook the first once, on a loaded machine. fred uses Nagle's algorithm, and the withheld
   reply delayed the TCP acknowledgement that its next segment waits for by 40 ms, of a gap of 50. A node that awaits a pipeline's end now acknowledges at once.
-  That delay was reproduced, but the one reordering was not traced.
+  That delay was reproduced, but the one reordering was not traced. With a request every 5 ms, the longest in 12 moves
+  took 330 to 690 ms afterwards, and 290 to 540 ms before, in two runs each on a loaded machine.
 - **Tests.** `pipeline_end::fred_gets_the_redirects_of_a_pipeline_together`, `withheld_reply_does_not_delay_the_next_segment_of_a_client_with_nagles_algorithm`.
   In `pipelines`, fred's reordering remains an expected failure.
