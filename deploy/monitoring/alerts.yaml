@@ -78,10 +78,10 @@ groups:
           summary: "The disk of {{ $labels.instance }} is {{ $value | humanizePercentage }} full"
           runbook: docs/runbook.md#a-disk-is-full
       - alert: TercetDiskErrors
-        expr: increase(tercet_storage_io_errors_total[15m]) + increase(tercet_storage_repaired_slots_total[15m]) + tercet_storage_corrupt_slots > 0
+        expr: increase(tercet_storage_io_errors_total[15m]) + increase(tercet_storage_repaired_slots_total[15m]) + tercet_storage_corrupt_slots > 0 or tercet_storage_blocked_io == 1
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has I/O errors or corrupt data"
+          summary: "{{ $labels.instance }} has I/O errors, blocked I/O or corrupt data"
           runbook: docs/runbook.md#a-disk-is-damaged
       - alert: TercetSlowCommits
         expr: histogram_quantile(0.99, sum by (job, le) (rate(tercet_compute_commit_duration_seconds_bucket[2m]))) > 0.02

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::HttpError;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -16,6 +17,8 @@ use parking_lot::Mutex;
 
 const FIRST_TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_TRANSFER_TIMEOUT: Duration = Duration::from_mins(32);
+const MAX_LISTING_RETRY_COUNT: u32 = 5;
+const FIRST_LISTING_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct LocationArgs {
@@ -158,8 +161,17 @@ impl Location {
 
     async fn list_directory(&self, path: &str) -> Result<ListResult> {
         let prefix = path.into();
-        let result = self.transfer(|| self.store.list_with_delimiter(Some(&prefix))).await;
-        result.with_context(|| self.describe_failure("list", path))
+        let mut retry_count = 0;
+        loop {
+            match self.transfer(|| self.store.list_with_delimiter(Some(&prefix))).await {
+                Err(error) if is_body_error(&error) && retry_count < MAX_LISTING_RETRY_COUNT => {
+                    tracing::warn!("a listing was interrupted; repeating it: {error}");
+                    tokio::time::sleep(FIRST_LISTING_RETRY_DELAY * (1 << retry_count)).await;
+                    retry_count += 1;
+                }
+                result => return result.with_context(|| self.describe_failure("list", path)),
+            }
+        }
     }
 
     /// Returns the name of each object in `path`, and the Unix time of its last write.
@@ -181,6 +193,13 @@ impl Location {
         names.sort_unstable();
         Ok(names)
     }
+}
+
+/// The S3 client repeats failed requests and resumes objects, but not the body of a listing. Only
+/// the message distinguishes that error from one that it has already repeated.
+fn is_body_error(error: &anyhow::Error) -> bool {
+    error.chain().any(|cause| cause.is::<HttpError>())
+        && error.to_string().contains("list response body")
 }
 
 /// Returns whether the object exists.

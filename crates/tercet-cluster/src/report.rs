@@ -42,6 +42,8 @@ pub struct StorageReport {
     pub learner_ready: Vec<SlotRange>,
     /// Those of the stale slots that only await an owner after a plain restart. A claim counts them.
     pub proven_slot_count: u32,
+    /// Some disk operation has been blocked for long. The node still votes if its WAL works.
+    pub has_blocked_io: bool,
 }
 
 impl StorageReport {

@@ -200,6 +200,8 @@ pub struct StorageStatus {
     pub disk_used_bytes: u64,
     pub disk_total_bytes: u64,
     pub is_disk_full: bool,
+    #[serde(default)]
+    pub has_blocked_io: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,6 +14,7 @@ use tercet_commands::{CommandFlags, CommandSpec, Handler, ServerCommand};
 use tercet_resp::ReplyWriter;
 
 use crate::clients::{Client, ClientId, Origin};
+use crate::residency::read_resident_bytes;
 use crate::settings::Parameter;
 
 const MAX_LOGGED_ARGUMENT_COUNT: usize = 32;
@@ -273,8 +274,7 @@ pub(crate) struct ProcessUsage {
 impl ProcessUsage {
     pub fn read() -> Self {
         use tikv_jemalloc_ctl::{epoch, stats};
-        let memory = procfs::process::Process::myself().and_then(|process| process.statm());
-        let resident_bytes = memory.map_or(0, |memory| memory.resident * procfs::page_size());
+        let resident_bytes = read_resident_bytes();
         Self {
             allocated_bytes: (epoch::advance().and_then(|_| stats::allocated::read()).unwrap_or(0)
                 + tercet_data::get_slab_bytes()) as u64,

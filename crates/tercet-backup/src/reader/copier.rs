@@ -124,6 +124,7 @@ impl Copier {
                         *progress = SlotProgress::default();
                     } else if !is_repeated {
                         (progress.read_lsn, progress.read_epoch) = (Some(lsn), Some(epoch));
+                        progress.clear_too_old_nodes();
                         self.items.push((create_record_item(&record), Some(epoch)));
                     }
                 }
@@ -136,9 +137,8 @@ impl Copier {
                     return Ok(());
                 }
                 // A complete slot's snapshot is left to the next round, or this one might never end.
-                if !progress.is_complete() && progress.too_old_node.replace(node).is_some() {
-                    tracing::debug!(slot, "the log has expired; taking another snapshot");
-                    (progress.read_lsn, progress.too_old_node) = (None, None);
+                if !progress.is_complete() {
+                    progress.too_old_nodes = [Some(node), progress.too_old_nodes[0]];
                 }
             }
             _ => {}
@@ -156,13 +156,15 @@ mod tests {
         let create_progress = |read_lsn| SlotProgress {
             read_lsn: Some(read_lsn),
             target_lsn: Some(5),
-            too_old_node: Some(NodeId(1)),
+            too_old_nodes: [Some(NodeId(1)), None],
             ..SlotProgress::default()
         };
         let mut copier =
             Copier::new(NodeId(2), [(0, create_progress(4)), (1, create_progress(5))].into());
         for slot in [0, 1] {
             copier.handle_item(ReadItem::Failed { slot, error: ReadError::TooOld }).unwrap();
+            let progress = copier.get_progress(slot).unwrap();
+            assert_eq!(progress.select_third_node(&Topology::default(), &Default::default()), None);
         }
         assert_eq!([0, 1].map(|slot| copier.slots[&slot].read_lsn), [None, Some(5)]);
     }

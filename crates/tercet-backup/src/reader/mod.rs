@@ -37,8 +37,10 @@ struct SlotProgress {
     needs_verification: bool,
     /// An upper bound of the LSNs acknowledged before the round started.
     target_lsn: Option<Lsn>,
-    /// A replica that no longer has the next record. A second one makes a snapshot necessary.
-    too_old_node: Option<NodeId>,
+    /// The replicas that do not have the next record.
+    too_old_nodes: [Option<NodeId>; 2],
+    /// The remaining replica has been asked for it too.
+    has_asked_third_node: bool,
     /// The replicas of the last two requests, the latest last.
     previous_nodes: [Option<NodeId>; 2],
     min_snapshot_lsn: Lsn,
@@ -65,6 +67,31 @@ impl SlotProgress {
         logs.find_map(|(_, probe)| probe.history.find_epoch(self.read_lsn?))
     }
 
+    /// The third replica may still have it, since new replicas start from snapshots.
+    fn is_next_record_missing_twice(&self) -> bool {
+        self.too_old_nodes[1].is_some() && !self.is_complete()
+    }
+
+    /// Returns the third replica once. After that, or without one, the slot needs a snapshot.
+    fn select_third_node(&mut self, topology: &Topology, probes: &Probes) -> Option<NodeId> {
+        if !self.is_next_record_missing_twice() {
+            return None;
+        }
+        let node = probes.iter_readable().map(|&(node, _)| node).find(|node| {
+            !self.too_old_nodes.contains(&Some(*node)) && !topology.storage_nodes[node].is_down
+        });
+        if node.is_some() && !std::mem::replace(&mut self.has_asked_third_node, true) {
+            return node;
+        }
+        self.read_lsn = None;
+        self.clear_too_old_nodes();
+        None
+    }
+
+    fn clear_too_old_nodes(&mut self) {
+        (self.too_old_nodes, self.has_asked_third_node) = Default::default();
+    }
+
     /// Selects the replica from which to read up to `min_lsn`. Equally good ones take turns.
     fn select_node(
         &mut self,
@@ -83,7 +110,7 @@ impl SlotProgress {
             (
                 topology.storage_nodes[node].is_down && stall < Stall::Long,
                 probe.commit_lsn < min_lsn && stall >= Stall::Short,
-                self.too_old_node == Some(*node),
+                self.too_old_nodes.contains(&Some(*node)),
                 probe.last_lsn < min_lsn,
                 self.previous_nodes.iter().rposition(|previous| *previous == Some(*node)),
             )
@@ -231,7 +258,8 @@ impl Source {
         );
         let mut requests: BTreeMap<(NodeId, bool), Slots> = BTreeMap::new();
         let mut tails_by_node: BTreeMap<NodeId, BTreeMap<Slot, Tail>> = BTreeMap::new();
-        for (slot, probes) in self.probe_slots(&topology, pending).await {
+        let awaits_all = slots.values().any(SlotProgress::is_next_record_missing_twice);
+        for (slot, probes) in self.probe_slots(&topology, pending, awaits_all).await {
             let (Some(progress), Some(end)) = (slots.get_mut(&slot), probes.find_log_end()) else {
                 continue;
             };
@@ -264,7 +292,10 @@ impl Source {
                     continue;
                 }
             }
-            if let Some(node) = progress.select_node(&topology, &probes, min_lsn, stall) {
+            let node = progress.select_third_node(&topology, &probes);
+            if let Some(node) =
+                node.or_else(|| progress.select_node(&topology, &probes, min_lsn, stall))
+            {
                 progress.min_snapshot_lsn = min_lsn;
                 let request = requests.entry((node, progress.read_lsn.is_none())).or_default();
                 request.insert(slot, *progress);
@@ -333,6 +364,25 @@ mod tests {
             last_lsn,
             commit_lsn: last_lsn,
             witnessed_position: None,
+        }
+    }
+
+    #[test]
+    fn third_replica_is_asked_once_before_a_snapshot() {
+        for (is_down, expected_nodes) in [(false, &[NodeId(3)][..]), (true, &[])] {
+            let (mut topology, mut probes) = (Topology::default(), Probes::default());
+            for id in [1, 2, 3].map(NodeId) {
+                let node =
+                    StorageNode { is_down: is_down && id == NodeId(3), ..Default::default() };
+                topology.storage_nodes.insert(id, node.into());
+                probes.0.push((id, create_probe(9)));
+            }
+            let too_old_nodes = [Some(NodeId(1)), Some(NodeId(2))];
+            let mut progress =
+                SlotProgress { read_lsn: Some(4), too_old_nodes, ..SlotProgress::default() };
+            let nodes = std::iter::from_fn(|| progress.select_third_node(&topology, &probes));
+            assert_eq!(Vec::from_iter(nodes.take(2)), expected_nodes);
+            assert!(progress == SlotProgress::default());
         }
     }
 

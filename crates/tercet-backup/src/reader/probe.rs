@@ -41,7 +41,7 @@ impl Source {
             anyhow::Ok((slot, probes.find_log_end().ok_or_else(create_error)?))
         };
         loop {
-            let answers = self.probe_slots(&self.controller.get_topology(), &slots).await;
+            let answers = self.probe_slots(&self.controller.get_topology(), &slots, false).await;
             match answers.into_iter().map(select_end).collect() {
                 Ok(positions) => return Ok(positions),
                 Err(error) => retry.wait_after(error).await?,
@@ -51,10 +51,12 @@ impl Source {
 
     /// Asks the replicas where their logs end, until each slot has a quorum of answers. A node that
     /// is down may answer from memory although its disk is stalled, so then the others are awaited.
+    /// With `awaits_all`, every node that is up is awaited.
     pub(super) async fn probe_slots(
         &self,
         topology: &Topology,
         slots: &[Slot],
+        awaits_all: bool,
     ) -> BTreeMap<Slot, Probes> {
         let mut slots_by_node: BTreeMap<NodeId, Vec<Slot>> = BTreeMap::new();
         for &slot in slots {
@@ -87,7 +89,7 @@ impl Source {
             let is_sufficient = |probes: &Probes| {
                 let up_count = probes.0.iter().filter(|(node, _)| is_up(node)).count();
                 probes.find_log_end().is_some()
-                    && (up_count >= QUORUM_SIZE || awaited_nodes.is_empty())
+                    && ((up_count >= QUORUM_SIZE && !awaits_all) || awaited_nodes.is_empty())
             };
             if answers.values().all(is_sufficient) {
                 break;

@@ -53,6 +53,9 @@ fn find_problems(status: &ClusterStatus) -> Vec<String> {
             |node| node.digest_mismatch_count > 0,
         ),
         list_storage_nodes(status, "Storage nodes with a full disk", |node| node.is_disk_full),
+        list_storage_nodes(status, "Storage nodes with blocked disk I/O", |node| {
+            node.has_blocked_io
+        }),
         list_compute_nodes(status, "Compute nodes that refuse writes for lack of memory", |node| {
             node.is_out_of_memory
         }),

@@ -21,6 +21,7 @@ mod status;
 mod successors;
 mod takeover;
 mod timers;
+mod unarchived_joins;
 mod weights;
 
 use std::sync::Arc;

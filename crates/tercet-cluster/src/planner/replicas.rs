@@ -10,6 +10,7 @@ use super::distribution::{Tolerance, balance_ranges, scatter_ranges};
 use super::liveness::{Liveness, is_owner_healthy};
 use super::takeover::TakeoverPlanner;
 use super::timers::ConditionTimers;
+use super::unarchived_joins::UnarchivedJoins;
 use super::weights::SlotWeights;
 use crate::{LeaderCommand, Placement, Topology};
 
@@ -33,6 +34,7 @@ pub struct ReplicaPlanner {
     /// The active nodes when balancing last found nothing to move.
     balanced_nodes: Vec<NodeId>,
     is_strict_balance_requested: bool,
+    unarchived_joins: UnarchivedJoins,
 }
 
 impl ReplicaPlanner {
@@ -53,6 +55,7 @@ impl ReplicaPlanner {
             return;
         }
         self.next_round_time = now + ROUND_INTERVAL;
+        self.unarchived_joins.observe_backup(topology, now);
 
         let (mut departures, mut failed_learners) = (Departures::default(), BTreeSet::new());
         for (&id, node) in &topology.storage_nodes {
@@ -88,7 +91,7 @@ impl ReplicaPlanner {
         if topology.slots.ranges().iter().any(|(_, placement)| placement.replica_change.is_some()) {
             self.balanced_nodes.clear();
             cancel_changes(round, &departures, &failed_learners);
-            switch_replicas(round, takeovers);
+            switch_replicas(round, takeovers, &mut self.unarchived_joins);
         } else if self.is_balance_pending(topology) {
             self.balance_zones(round);
         }
@@ -229,7 +232,21 @@ fn get_switch_cost(range: SlotRange) -> usize {
     range.slot_count().max(MAX_SWITCHING_SLOT_COUNT / MAX_SWITCHING_RANGE_COUNT)
 }
 
-fn switch_replicas(round: &mut Round, takeovers: &TakeoverPlanner) {
+/// Whether only `removed` can still give a continuous backup the log of `range`.
+fn is_needed_by_backup(
+    topology: &Topology,
+    joins: &UnarchivedJoins,
+    range: SlotRange,
+    placement: &Placement,
+    removed: NodeId,
+) -> bool {
+    let node = &topology.storage_nodes[&removed];
+    !node.is_down
+        && !node.is_superseded
+        && placement.replicas.iter().all(|&id| id == removed || joins.contains_replica(range, id))
+}
+
+fn switch_replicas(round: &mut Round, takeovers: &TakeoverPlanner, joins: &mut UnarchivedJoins) {
     let Round { now, topology, liveness, .. } = *round;
     let mut quota = MAX_SWITCHING_SLOT_COUNT;
     for (range, placement) in topology.slots.ranges() {
@@ -258,11 +275,13 @@ fn switch_replicas(round: &mut Round, takeovers: &TakeoverPlanner) {
                 && !takeovers.has_switch_failed_recently(placement, now)
                 && liveness.get_compute_health(placement.assigned_owner.node).is_connected
                 && !takeovers.is_in_backoff(range, now)
+                && !is_needed_by_backup(topology, joins, range, placement, change.removed)
             {
                 let slot_count = range.slot_count().min(quota);
                 let range = SlotRange::new(range.first, range.first + slot_count as Slot - 1);
                 quota = quota.saturating_sub(get_switch_cost(range));
                 let epoch = placement.assigned_owner.epoch;
+                joins.record_join(range, learner);
                 round.push_command(LeaderCommand::SwitchReplica { range, epoch, learner });
             }
         }

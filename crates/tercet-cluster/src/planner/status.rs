@@ -203,6 +203,7 @@ fn add_nodes(status: &mut ClusterStatus, topology: &Topology, liveness: &Livenes
             disk_used_bytes: report.disk_used_bytes,
             disk_total_bytes: report.disk_total_bytes,
             is_disk_full: report.is_disk_full,
+            has_blocked_io: report.has_blocked_io,
         });
     }
     status.compute_nodes.sort_by_cached_key(|node| (node.zone.clone(), node.address.clone()));

@@ -1,5 +1,6 @@
 use std::collections::BTreeSet;
 
+use tercet_cluster::status::BackupStatus;
 use tercet_cluster::{ClientCommand, ControllerError, LeaderCommand};
 use tercet_log::{SLOT_COUNT, SlotRange};
 
@@ -189,4 +190,27 @@ fn drain_gives_way_to_drain_of_replica_that_cannot_vote() {
         cluster.run_for(10 * SECOND);
     }
     assert_eq!([first, lagging].map(|node| cluster.count_slots(node)), [0, 0]);
+}
+
+#[test]
+fn third_drain_waits_for_a_silent_backup_only_until_its_timeout() {
+    for is_continuous in [false, true] {
+        let mut cluster = MockCluster::start(3, 6);
+        let status = BackupStatus { is_continuous, ..BackupStatus::default() };
+        let (key, value) = (BackupStatus::METADATA_KEY.to_owned(), Some(status.encode().into()));
+        let command =
+            ClientCommand::SwapMetadata { key, expected_revision: None, revision: 1, value };
+        cluster.execute_command(command).unwrap();
+        let nodes = cluster.get_placement(0).replicas;
+        for node in nodes {
+            cluster.set_draining(node, true).unwrap();
+        }
+        let count_old_replicas = |cluster: &MockCluster| {
+            nodes.iter().filter(|&&node| cluster.count_slots(node) > 0).count()
+        };
+        cluster.run_for(80 * SECOND);
+        assert_eq!(count_old_replicas(&cluster), usize::from(is_continuous));
+        cluster.run_for(15 * SECOND);
+        assert_eq!(count_old_replicas(&cluster), 0);
+    }
 }

@@ -1,4 +1,6 @@
-//! The controls of jemalloc with which defragmentation compacts its pages.
+//! The controls of jemalloc that compact and release its pages.
+
+use std::ptr::null_mut;
 
 use tikv_jemalloc_ctl::{Access, Name, epoch, stats};
 
@@ -32,4 +34,12 @@ pub(super) fn read_fragmented_bytes() -> u64 {
         Ok(stats::active::read()?.saturating_sub(stats::allocated::read()?))
     };
     read().expect("jemalloc keeps statistics") as u64
+}
+
+/// Returns unused pages to the kernel. jemalloc would keep them for up to 10 s.
+pub(super) fn purge_unused_pages() {
+    // The index 4096 is `MALLCTL_ARENAS_ALL`.
+    let name = c"arena.4096.purge";
+    // SAFETY: `name` ends with a NUL byte, and the control neither reads nor writes a value.
+    unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
 }

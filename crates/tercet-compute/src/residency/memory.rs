@@ -10,6 +10,7 @@ use tercet_log::{SLOT_COUNT, Slot};
 use tercet_residency::MemoryStatus;
 
 use super::ResidencyManager;
+use super::allocator::purge_unused_pages;
 use super::defragmenter::Defragmenter;
 use crate::slot_store::SlotStore;
 
@@ -33,6 +34,10 @@ const ROUNDS_PER_PASS: u64 = 16;
 const UNFORCED_ROUND_COUNT: u64 = 2 * ROUNDS_PER_PASS;
 /// Writes wait while the budget is exhausted, so what a whole forced pass leaves cannot be evicted.
 const FUTILE_ROUND_COUNT: u64 = UNFORCED_ROUND_COUNT + ROUNDS_PER_PASS;
+/// Unused pages are purged while the process exceeds this share of the limit plus the overhead.
+const PURGE_LIMIT_PERCENT: u64 = 110;
+const PURGE_OVERHEAD_BYTES: u64 = 100_000_000;
+const PURGE_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct MemoryBudget {
     /// From `--max-memory` or the machine's size.
@@ -95,6 +100,17 @@ impl MemoryBudget {
         self.is_eviction_futile.load(Relaxed)
     }
 
+    /// Runs on a thread of its own, since a purge of gigabytes would delay eviction.
+    pub(super) fn limit_unused_pages(&self) {
+        loop {
+            std::thread::sleep(PURGE_INTERVAL);
+            let resident_bytes = read_resident_bytes().saturating_sub(PURGE_OVERHEAD_BYTES);
+            if resident_bytes > self.get_share(PURGE_LIMIT_PERCENT) {
+                purge_unused_pages();
+            }
+        }
+    }
+
     fn get_share(&self, percent: u64) -> u64 {
         (self.limit_bytes() / 100).saturating_mul(percent)
     }
@@ -116,6 +132,11 @@ impl MemoryBudget {
             excess_bytes: used_bytes.saturating_sub(self.get_share(LOADING_LIMIT_PERCENT)),
         }
     }
+}
+
+pub(crate) fn read_resident_bytes() -> u64 {
+    let memory = procfs::process::Process::myself().and_then(|process| process.statm());
+    memory.map_or(0, |memory| memory.resident * procfs::page_size())
 }
 
 fn read_available_memory() -> anyhow::Result<u64> {

@@ -42,7 +42,7 @@ pub(crate) use self::fetched_memory::FetchedMemory;
 use self::fragments::{FragmentReads, MAX_HASH_READ_COUNT};
 pub(crate) use self::key_fetch::KeyFetch;
 use self::link_monitor::{LinkMonitor, monitor_links};
-pub(crate) use self::memory::MemoryBudget;
+pub(crate) use self::memory::{MemoryBudget, read_resident_bytes};
 use self::metrics::Metrics;
 pub(crate) use self::range_reader::{NameRead, Retention};
 use self::reader::{ReadStream, StorageReader};
@@ -154,6 +154,9 @@ impl ResidencyManager {
         let evictor = manager.clone();
         let evict = || evictor.run_eviction(&Vec::from_iter(arenas));
         std::thread::Builder::new().name("evictor".to_owned()).spawn(evict)?;
+        let purger = manager.clone();
+        let purge = move || purger.memory.limit_unused_pages();
+        std::thread::Builder::new().name("purger".to_owned()).spawn(purge)?;
         Ok((manager, demand_receiver))
     }
 

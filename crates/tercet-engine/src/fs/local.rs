@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use rustix::fs::{FallocateFlags, OFlags};
 use rustix::io::Errno;
 
-use super::{File, FileSystem, ReleaseQueue};
+use super::{File, FileSystem, IoTracker, ReleaseQueue};
 
 const SLOW_READ_DURATION: Duration = Duration::from_millis(50);
 
@@ -28,6 +28,7 @@ pub struct LocalFileSystem {
     path: PathBuf,
     directory: Arc<fs::File>,
     release_queue: Option<Arc<ReleaseQueue>>,
+    io_tracker: Arc<IoTracker>,
 }
 
 impl LocalFileSystem {
@@ -54,7 +55,16 @@ impl LocalFileSystem {
                 io::Error::new(error.kind(), message)
             })?;
         }
-        Ok(Self { path, directory: Arc::new(directory), release_queue: None })
+        Ok(Self {
+            path,
+            directory: Arc::new(directory),
+            release_queue: None,
+            io_tracker: Arc::default(),
+        })
+    }
+
+    pub fn get_io_tracker(&self) -> Arc<IoTracker> {
+        self.io_tracker.clone()
     }
 
     /// Removed files then keep their blocks until the caller releases them through the queue.
@@ -63,6 +73,7 @@ impl LocalFileSystem {
     }
 
     fn open_with_flags(&self, name: &str, flags: OFlags) -> io::Result<LocalFile> {
+        let _operation = self.io_tracker.start_operation();
         let path = self.path.join(name);
         let direct = OpenOptions::new()
             .read(true)
@@ -76,7 +87,7 @@ impl LocalFileSystem {
             TryLockError::WouldBlock => io::ErrorKind::NotFound.into(),
             TryLockError::Error(error) => error,
         })?;
-        Ok(LocalFile { direct, cached })
+        Ok(LocalFile { direct, cached, io_tracker: self.get_io_tracker() })
     }
 }
 
@@ -124,10 +135,12 @@ impl FileSystem for LocalFileSystem {
     }
 
     fn rename(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        let _operation = self.io_tracker.start_operation();
         fs::rename(self.path.join(old_name), self.path.join(new_name))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
+        let _operation = self.io_tracker.start_operation();
         let path = self.path.join(name);
         let Some(queue) = &self.release_queue else { return fs::remove_file(path) };
         let file = OpenOptions::new().write(true).open(&path);
@@ -147,10 +160,12 @@ impl FileSystem for LocalFileSystem {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
+        let _operation = self.io_tracker.start_operation();
         self.directory.sync_all()
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {
+        let _operation = self.io_tracker.start_operation();
         measure_available_bytes(&self.directory)
     }
 }
@@ -163,14 +178,17 @@ pub(super) fn measure_available_bytes(file: &fs::File) -> io::Result<u64> {
 pub struct LocalFile {
     pub(super) direct: fs::File,
     cached: fs::File,
+    pub(super) io_tracker: Arc<IoTracker>,
 }
 
 impl File for LocalFile {
     fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let _operation = self.io_tracker.start_operation();
         self.cached.read_exact_at(buffer, offset)
     }
 
     fn read_direct(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let _operation = self.io_tracker.start_operation();
         let start_time = Instant::now();
         let result = self.direct.read_exact_at(buffer, offset);
         let is_slow = start_time.elapsed() >= SLOW_READ_DURATION;
@@ -179,14 +197,17 @@ impl File for LocalFile {
     }
 
     fn write_direct(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        let _operation = self.io_tracker.start_operation();
         self.direct.write_all_at(data, offset)
     }
 
     fn allocate(&self, length: u64) -> io::Result<()> {
+        let _operation = self.io_tracker.start_operation();
         Ok(rustix::fs::fallocate(&self.direct, FallocateFlags::empty(), 0, length)?)
     }
 
     fn sync(&self) -> io::Result<()> {
+        let _operation = self.io_tracker.start_operation();
         self.direct.sync_data()
     }
 

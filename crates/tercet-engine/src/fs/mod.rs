@@ -2,6 +2,7 @@
 
 mod aligned;
 mod atomic;
+mod io_tracker;
 mod local;
 #[allow(unsafe_code)]
 mod read_queue;
@@ -12,6 +13,7 @@ use std::io;
 pub use aligned::AlignedBuffer;
 pub(crate) use atomic::write_checked_value;
 pub use atomic::{read_checked_file, write_checked_file};
+pub use io_tracker::IoTracker;
 pub use local::{LocalFile, LocalFileSystem, count_slow_reads};
 pub use read_queue::ReadQueue;
 pub use release_queue::ReleaseQueue;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use memmap2::{Advice, MmapMut, MmapRaw};
 use rustix::event::{EventfdFlags, eventfd};
 
+use super::io_tracker::IoGuard;
 use super::{AlignedBuffer, LocalFile};
 
 const IOCB_CMD_PREAD: u16 = 0;
@@ -49,6 +50,7 @@ struct Read<T> {
     length: usize,
     /// `None` if the read fits in its entry's pooled buffer.
     own_buffer: Option<AlignedBuffer>,
+    _operation: IoGuard,
 }
 
 /// Reads that are identified by a tag of type `T`. Its descriptor signals each completion to an
@@ -99,7 +101,8 @@ impl<T> ReadQueue<T> {
         let index = self.free_indexes.pop().expect("the queue has a free entry");
         let length = (range.end - range.start) as usize;
         let own_buffer = (length > POOLED_BUFFER_BYTES).then(|| AlignedBuffer::new(length));
-        let read = self.entries[index].insert(Read { tag, length, own_buffer });
+        let _operation = file.io_tracker.start_operation();
+        let read = self.entries[index].insert(Read { tag, length, own_buffer, _operation });
         let address = find_buffer(&self.pooled_buffers, index, &mut read.own_buffer);
         self.unsubmitted.push(ControlBlock {
             data: index as u64,
@@ -167,7 +170,7 @@ impl<T> ReadQueue<T> {
         let results = events.map(|event| (event.data as usize, event.result));
         for (index, result) in results.chain(self.failed_indexes.drain(..).map(|index| (index, -1)))
         {
-            let Read { tag, length, mut own_buffer } =
+            let Read { tag, length, mut own_buffer, .. } =
                 self.entries[index].take().expect("the entry has a read");
             let address = find_buffer(&self.pooled_buffers, index, &mut own_buffer);
             // SAFETY: the buffer has at least `length` initialized bytes. Its read has ended, and
@@ -218,6 +221,7 @@ mod tests {
                 queue.push_read(&file, range.start as u64..range.end as u64, range);
             }
             queue.submit_reads();
+            assert_eq!([(); 2].map(|()| file.io_tracker.try_advance_generation()), [true, false]);
             while queue.get_incomplete_count() > 0 {
                 queue.visit_completions(2, Duration::from_millis(1), |range, bytes| {
                     assert!(bytes == contents.get(range))

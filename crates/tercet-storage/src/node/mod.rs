@@ -278,6 +278,7 @@ impl<F: FileSystem> StorageNode<F> {
             digest_mismatch_count: status.digest_mismatch_count,
             learner_ready: status.replica.ready_learner_slots,
             proven_slot_count: status.replica.proven_slot_count,
+            has_blocked_io: false,
         }
     }
 }

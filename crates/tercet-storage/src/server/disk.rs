@@ -1,9 +1,12 @@
-//! Connects threads to the [`DiskScheduler`].
+//! Connects threads to the [`DiskScheduler`], and detects blocked operations.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::thread;
 use std::time::Duration;
 
 use parking_lot::{FairMutex, Mutex, MutexGuard};
+use tercet_engine::fs::IoTracker;
 
 use super::read_clock;
 use crate::StorageConfig;
@@ -11,11 +14,16 @@ use crate::scheduler::{DiskScheduler, Flow, RateLimits};
 
 /// How often a thread that awaits its turn checks whether it should still wait.
 const TURN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+const IO_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Checks are counted instead of time, so that a pause of the process does not count.
+const BLOCKED_IO_CHECK_COUNT: u32 = 40;
 
 pub(super) struct Disk {
     scheduler: Mutex<DiskScheduler>,
     /// By flow. Only the first waiting thread polls the scheduler, so the others stay asleep.
     turns: [FairMutex<()>; Flow::COUNT],
+    /// The consecutive checks that found the same operation in flight.
+    failed_check_count: AtomicU32,
 }
 
 impl Disk {
@@ -28,7 +36,23 @@ impl Disk {
         Self {
             scheduler: Mutex::new(DiskScheduler::new(limits, read_clock())),
             turns: Default::default(),
+            failed_check_count: AtomicU32::new(0),
         }
+    }
+
+    pub async fn watch_operations(self: Arc<Self>, tracker: Arc<IoTracker>) {
+        loop {
+            tokio::time::sleep(IO_CHECK_INTERVAL).await;
+            if tracker.try_advance_generation() {
+                self.failed_check_count.store(0, Ordering::Relaxed);
+            } else {
+                self.failed_check_count.fetch_add(1, Ordering::Relaxed);
+            }
+        }
+    }
+
+    pub fn has_blocked_io(&self) -> bool {
+        self.failed_check_count.load(Ordering::Relaxed) >= BLOCKED_IO_CHECK_COUNT
     }
 
     pub fn lock_scheduler(&self) -> MutexGuard<'_, DiskScheduler> {

@@ -80,7 +80,8 @@ pub(super) async fn send_reports(server: Arc<Server>) {
     let mut is_requested = false;
     loop {
         let now = read_clock();
-        let report = server.node.build_report(now);
+        let has_blocked_io = server.disk.has_blocked_io();
+        let report = StorageReport { has_blocked_io, ..server.node.build_report(now) };
         server.contacts.lock().record_healthy_processes(&report.healthy, now);
         if report.expired != previous.expired {
             tracing::info!(expired = ?report.expired, "the set of expired compute nodes changed");

@@ -146,6 +146,7 @@ impl Collector for NodeCollector {
             ("run_files", "Number of run files", engine.run_file_count),
             ("disk_capacity_bytes", "Size to which the data can grow", status.disk_total_bytes),
             ("disk_full", "1 if the disk counts as full", is_disk_full.into()),
+            ("blocked_io", "1 if a disk operation has been blocked for 10 s", server.disk.has_blocked_io().into()),
         ];
         let mut encode = |name, help, metric: &dyn EncodeMetric| {
             metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)

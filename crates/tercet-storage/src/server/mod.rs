@@ -114,6 +114,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
         .and_then(|()| LocalFileSystem::new(&config.data_dir))
         .with_context(describe_error)?;
     let release_queue = fs.enable_release_queue();
+    let io_tracker = fs.get_io_tracker();
     let started_server = Arc::new(OnceLock::new());
     let metrics = metrics::spawn_endpoints(&config.node, started_server.clone()).await?;
     let controller =
@@ -170,6 +171,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     tokio::spawn(follow_topology(server.clone()));
     tokio::spawn(control::watch_peers(server.clone()));
     tokio::spawn(readiness::watch_zone(server.clone()));
+    tokio::spawn(server.disk.clone().watch_operations(io_tracker));
     tokio::spawn(lease::send_reports(server.clone()));
     tracing::info!(node = %server.node.id(), address = server.config.node.listen, "storage node started");
 

@@ -50,7 +50,7 @@ pub(super) fn check_readiness(server: &Server) -> Result<(), String> {
         Err(format!("the owners of {unreachable_count} slots do not reach this node"))
     } else if server.contacts.lock().is_isolated {
         Err("no storage node of another zone answers".to_owned())
-    } else if server.node.is_disk_stalled(read_clock()) {
+    } else if server.node.is_disk_stalled(read_clock()) || server.disk.has_blocked_io() {
         Err("the disk is stalled".to_owned())
     } else if server.node.lock_replica().is_disk_full() {
         Err("the disk is full".to_owned())

@@ -8,6 +8,7 @@ mod metadata;
 mod operation;
 mod outages;
 mod released_format;
+mod replica_changes;
 mod s3;
 mod scripts;
 mod snapshot;

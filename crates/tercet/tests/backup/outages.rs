@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 use std::{fs, thread};
 
-use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, wait_until};
+use rustix::process::Signal;
+use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, allow_known_failure, wait_until};
 
 use crate::continuous::Archiver;
 use crate::support::*;
@@ -156,4 +157,26 @@ fn restarted_archiver_does_not_continue_a_log_that_has_lost_its_last_record() {
     });
     let restore = ["restore", &archiver.location, "--overwrite", "--time", &time];
     assert_fails_with(cluster.build_command(&restore), "no complete backup that covers");
+}
+
+/// The log is shorter than what a disk with space retains.
+#[test]
+fn full_disks_leave_no_gap() {
+    let mut cluster =
+        Cluster::builder().compute_nodes(1).env("TERCET_MAX_DISK_USAGE", "128MiB").start();
+    let mut client = cluster.connect();
+    let archiver = Archiver::start(&mut cluster, "1h");
+    // The disks fill between two uploads.
+    archiver.send_signal(Signal::STOP);
+    let mut value = vec![0; 256 << 10];
+    wait_until("DISKFULL", DEFAULT_TIMEOUT, || {
+        rand::fill(&mut value[..]);
+        let reply = client.call([&b"SET"[..], &value[..8], &value]);
+        reply.as_error().is_some_and(|error| error.starts_with("DISKFULL"))
+    });
+    thread::sleep(Duration::from_secs(2));
+    archiver.send_signal(Signal::CONT);
+    archiver.stop(&mut cluster);
+    let log = cluster.processes_mut().read_log("backup");
+    allow_known_failure(if log.contains("the backup has a gap") { Err(log) } else { Ok(()) });
 }

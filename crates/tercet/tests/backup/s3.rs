@@ -1,6 +1,8 @@
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::process::Command;
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, find_tercet_binary, wait_until};
 
 use crate::support::*;
 
@@ -43,22 +45,26 @@ fn start_s3_server(cluster: &mut Cluster) -> String {
     address
 }
 
+fn set_s3_environment(command: &mut Command, endpoint: &str, secret_key: &str) {
+    for (variable, _) in std::env::vars().filter(|(variable, _)| variable.starts_with("AWS_")) {
+        command.env_remove(variable);
+    }
+    command.envs([
+        ("AWS_ENDPOINT_URL", endpoint),
+        ("AWS_ALLOW_HTTP", "true"),
+        ("AWS_ACCESS_KEY_ID", "test-id"),
+        ("AWS_SECRET_ACCESS_KEY", secret_key),
+        ("NO_PROXY", "127.0.0.1"),
+    ]);
+}
+
 #[test]
 fn round_trips_through_s3() {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
     let endpoint = format!("http://{}", start_s3_server(&mut cluster));
     let build_command = |name, secret_key| {
         let mut command = cluster.build_command(&[name, "s3://backups/production"]);
-        for (variable, _) in std::env::vars().filter(|(variable, _)| variable.starts_with("AWS_")) {
-            command.env_remove(variable);
-        }
-        command.envs([
-            ("AWS_ENDPOINT_URL", endpoint.as_str()),
-            ("AWS_ALLOW_HTTP", "true"),
-            ("AWS_ACCESS_KEY_ID", "test-id"),
-            ("AWS_SECRET_ACCESS_KEY", secret_key),
-            ("NO_PROXY", "127.0.0.1"),
-        ]);
+        set_s3_environment(&mut command, &endpoint, secret_key);
         command
     };
     let run_command = |name| {
@@ -74,4 +80,24 @@ fn round_trips_through_s3() {
     assert_fails_with(build_command("restore", "wrong-secret"), "SignatureDoesNotMatch");
     run_command("restore");
     assert!(read_all_types(&mut client) == expected);
+}
+
+#[test]
+fn truncated_listing_is_repeated() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let server = std::thread::spawn(move || {
+        let body = "<ListBucketResult></ListBucketResult>";
+        for sent_length in [0, body.len() / 2, body.len()] {
+            let (mut stream, _) = listener.accept().unwrap();
+            BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+            let headers = format!("Connection: close\r\nContent-Length: {}", body.len());
+            write!(stream, "HTTP/1.1 200 OK\r\n{headers}\r\n\r\n{}", &body[..sent_length]).unwrap();
+        }
+    });
+    let mut command = Command::new(find_tercet_binary());
+    set_s3_environment(command.args(["list-backups", "s3://backups"]), &endpoint, "test-secret");
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    server.join().unwrap();
 }

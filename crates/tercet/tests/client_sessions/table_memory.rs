@@ -192,3 +192,29 @@ fn takeover_after_a_large_record_needs_few_copies_of_it_in_storage() {
     let symptom = format!("a storage node grew by {copy_count} times the size of the stream");
     allow_known_failure(if copy_count > 3 { Err(symptom) } else { Ok(()) });
 }
+
+#[test]
+fn freed_pages_leave_a_node_that_exceeds_its_limit() {
+    const LIMIT_BYTES: u64 = 16 << 20;
+    let cluster = crate::support::configure_single_node().start();
+    let mut client = cluster.connect();
+    for index in 0..2000 {
+        client.call_until_success([&b"SET"[..], index.to_string().as_bytes(), &[1; 120_000]]);
+    }
+    client.call_until_success(["CONFIG", "SET", "maxmemory", &LIMIT_BYTES.to_string()]);
+    let mut read_field = |prefix: &str| -> u64 {
+        let reply = client.call(["INFO", "memory"]);
+        reply
+            .as_str()
+            .unwrap()
+            .lines()
+            .find_map(|line| line.strip_prefix(prefix)?.parse().ok())
+            .unwrap()
+    };
+    wait_until("the eviction", DEFAULT_TIMEOUT, || {
+        read_field("used_memory_dataset:") <= LIMIT_BYTES
+    });
+    wait_until("the release of the freed pages", Duration::from_secs(3), || {
+        read_field("used_memory_rss:") <= LIMIT_BYTES * 11 / 10 + 150_000_000
+    });
+}

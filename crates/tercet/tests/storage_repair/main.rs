@@ -1,5 +1,6 @@
 //! Storage nodes that fall behind, lose data or fill up, in a real cluster.
 
+mod blocked_io;
 mod catch_up;
 mod data_directory;
 mod differing_replicas;

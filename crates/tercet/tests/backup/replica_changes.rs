@@ -1,0 +1,66 @@
+//! New replicas start from snapshots, and lack the log at the archiver's position.
+
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_for_value, wait_until};
+
+use crate::continuous::{Archiver, assert_counters_equal, increment_counters};
+use crate::support::*;
+
+fn check_drains_leave_no_gap(zone_count: usize) {
+    let builder = Cluster::builder().compute_nodes(1).env("TERCET_MEMTABLE_SIZE", "1MiB");
+    let mut cluster = builder.env("TERCET_MAX_RETAINED_WAL", "32MiB").start();
+    let mut client = cluster.connect();
+    fill_log(&cluster);
+    let archiver = Archiver::start(&mut cluster, "1h");
+    wait_until("the backup's report", DEFAULT_TIMEOUT, || {
+        cluster.run_command(&["status", "--json"]).contains("restorable_time_ms")
+    });
+    archiver.send_signal(Signal::STOP);
+    increment_counters(&mut client);
+    let time = capture_time();
+    increment_counters(&mut client);
+
+    cluster.run_command(&["freeze-moves"]);
+    let mut drain_pids = Vec::new();
+    for index in cluster.find_nodes(Role::Storage).into_iter().take(zone_count) {
+        let old_node = cluster.node(index).clone();
+        let new_index = cluster.add_node(Role::Storage, &old_node.zone);
+        wait_until("the new node", DEFAULT_TIMEOUT, || {
+            cluster.read_log(new_index).contains("storage node started")
+        });
+        let mut command = cluster.build_command(&["drain", &old_node.address]);
+        let pid = cluster.processes_mut().spawn(&mut command, "drain");
+        drain_pids.push(pid);
+        // The third drain must wait for the archiver.
+        let deadline = (drain_pids.len() == 3).then(|| Instant::now() + Duration::from_secs(5));
+        wait_until("the drain", DEFAULT_TIMEOUT, || {
+            cluster.processes_mut().get_exit_status(pid).is_some()
+                || deadline.is_some_and(|deadline| Instant::now() > deadline)
+        });
+    }
+    // The new replicas answer first.
+    let third_replica = cluster.find_nodes(Role::Storage)[2];
+    cluster.pause(third_replica);
+    archiver.send_signal(Signal::CONT);
+    std::thread::sleep(Duration::from_millis(700));
+    cluster.resume(third_replica);
+    for pid in drain_pids {
+        let get_status = || cluster.processes_mut().get_exit_status(pid);
+        assert!(wait_for_value("the drain", DEFAULT_TIMEOUT, get_status).success());
+    }
+    archiver.stop(&mut cluster);
+    cluster.run_command(&["restore", &archiver.location, "--overwrite", "--time", &time]);
+    assert_counters_equal(&mut client, "1");
+}
+
+#[test]
+fn drains_in_two_zones_leave_no_gap() {
+    check_drains_leave_no_gap(2);
+}
+
+#[test]
+fn drains_in_three_zones_leave_no_gap() {
+    check_drains_leave_no_gap(3);
+}
