@@ -9,7 +9,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::apply::apply_effect;
 use super::{Effect, EffectEncoder, EffectError, Opcode, decode_effects};
 use crate::entry::Entry;
-use crate::stream::StreamId;
+use crate::stream::{Stream, StreamDelta, StreamId};
+use crate::value::LargeValue;
 use crate::{ValueView, hash_member};
 
 /// Only digests of one scope are comparable.
@@ -20,8 +21,8 @@ pub enum DigestScope {
     Complete,
 }
 
-/// Consumes the effects of a scan or a fetch. Member updates are hashed as they pass, so a large
-/// sorted set needs no memory.
+/// Consumes the effects of a scan or a fetch. Member updates and stream entries are hashed as they
+/// pass, so a large sorted set or stream needs no memory.
 pub struct DigestBuilder {
     scope: DigestScope,
     /// A packed value also has other members, whose updates the read omits.
@@ -32,10 +33,27 @@ pub struct DigestBuilder {
     digest: u64,
     /// The result of the current key's replacement and deltas.
     value: Option<Entry>,
+    /// The hash of that value up to the stream entries that were removed from it.
+    prefix_hash: Option<u64>,
     /// The hashes of that value's members, which member updates can supersede.
     base_members: BTreeMap<Vec<u8>, u64>,
     scratch: Vec<u8>,
     finished_keys: Vec<(u64, u64)>,
+}
+
+fn hash_metadata(key_hash: u64, value: &Entry) -> u64 {
+    let seed = key_hash ^ value.deadline_ms().unwrap_or(0);
+    xxh3_64_with_seed(value.value_type().name().as_bytes(), seed)
+}
+
+fn hash_entries(stream: &Stream, mut hash: u64) -> u64 {
+    let mut add_bytes = |bytes: &[u8]| hash = xxh3_64_with_seed(bytes, hash);
+    for entry in stream.iter_from(StreamId::default()) {
+        add_bytes(&entry.id.milliseconds.to_le_bytes());
+        add_bytes(&entry.id.sequence.to_le_bytes());
+        entry.iter_fields().flat_map(|(field, value)| [field, value]).for_each(&mut add_bytes);
+    }
+    hash
 }
 
 impl DigestBuilder {
@@ -49,6 +67,7 @@ impl DigestBuilder {
             key,
             digest,
             value,
+            prefix_hash: None,
             base_members,
             scratch,
             finished_keys,
@@ -56,7 +75,16 @@ impl DigestBuilder {
     }
 
     pub fn add_effects(&mut self, effects: &[u8]) -> Result<(), EffectError> {
-        decode_effects(effects).try_for_each(|effect| self.add_effect(effect?))
+        decode_effects(effects).try_for_each(|effect| self.add_effect(effect?))?;
+        // Storage folds every removal of a stream entry, so no later effect refers to these.
+        if let (Some(key_hash), Some(value)) = (self.key_hash, &mut self.value) {
+            let hash = self.prefix_hash.unwrap_or_else(|| hash_metadata(key_hash, value));
+            if let Some(LargeValue::Stream(stream)) = value.as_large_mut() {
+                self.prefix_hash = Some(hash_entries(stream, hash));
+                stream.apply(&StreamDelta::Trim(stream.len())).expect("the count is the length");
+            }
+        }
+        Ok(())
     }
 
     /// Ends the current key, if there is one. The first effect of another key does so too.
@@ -91,9 +119,8 @@ impl DigestBuilder {
     /// Consumes `value`. Each member is hashed as the update that would add it.
     fn hash_value(&mut self, has_member_updates: bool) {
         let (Some(key_hash), Some(value)) = (self.key_hash, self.value.take()) else { return };
-        let mut hash = key_hash ^ value.deadline_ms().unwrap_or(0);
+        let mut hash = self.prefix_hash.take().unwrap_or_else(|| hash_metadata(key_hash, &value));
         let mut add_bytes = |bytes: &[u8]| hash = xxh3_64_with_seed(bytes, hash);
-        add_bytes(value.value_type().name().as_bytes());
         let has_all_members = self.member_range == (0..=u64::MAX);
         let mut add_member = |member: &[u8], encode: &dyn Fn(&mut EffectEncoder<'_>)| {
             if !has_all_members && !self.member_range.contains(&hash_member(key_hash, member)) {
@@ -122,14 +149,8 @@ impl DigestBuilder {
                 add_member(member, &|encoder| encoder.set_score(member, score));
             }),
             ValueView::Stream(stream) => {
-                for entry in stream.iter_from(StreamId::default()) {
-                    add_bytes(&entry.id.milliseconds.to_le_bytes());
-                    add_bytes(&entry.id.sequence.to_le_bytes());
-                    entry
-                        .iter_fields()
-                        .flat_map(|(field, value)| [field, value])
-                        .for_each(&mut add_bytes);
-                }
+                hash = hash_entries(stream, hash);
+                let mut add_bytes = |bytes: &[u8]| hash = xxh3_64_with_seed(bytes, hash);
                 match self.scope {
                     DigestScope::Complete => stream.encode_groups_as_deltas(add_bytes),
                     _ => stream.get_groups().keys().for_each(|name| add_bytes(name)),
@@ -179,5 +200,32 @@ mod tests {
 
         assert_eq!(compute_digests(&packed), compute_digests(&encode_updates(2.0)));
         assert_ne!(compute_digests(&packed), compute_digests(&encode_updates(3.0)));
+    }
+
+    #[test]
+    fn stream_is_hashed_in_parts_without_keeping_its_entries() {
+        let (mut builder, mut effects) =
+            (DigestBuilder::new(DigestScope::Complete, 0..=u64::MAX), Vec::new());
+        EffectEncoder::new(&mut effects, 1, b"key").put_empty_value(Opcode::PutStream, Some(5));
+        builder.add_effects(&effects).unwrap();
+        for milliseconds in 1..4 {
+            let (id, offset) = (StreamId { milliseconds, sequence: 0 }, effects.len());
+            let delta = StreamDelta::Append {
+                id,
+                items: &crate::stream::encode_items(&["field", "value"]),
+            }
+            .encode();
+            EffectEncoder::new(&mut effects, 1, b"key").append(
+                Opcode::UpdateStream,
+                None,
+                &[],
+                &delta,
+            );
+            builder.add_effects(&effects[offset..]).unwrap();
+        }
+        let view = builder.value.as_ref().unwrap().view(&[]);
+        assert!(matches!(view, ValueView::Stream(stream) if stream.is_empty()));
+        builder.finish_key();
+        assert_eq!(Vec::from_iter(builder.drain_digests()), compute_digests(&effects));
     }
 }

@@ -111,6 +111,7 @@ async fn receive_copy(
 ) -> anyhow::Result<()> {
     let CopyPacer { server, request, .. } = *pacer;
     let (node, id, peer) = (&server.node, request.request_id, request.storage_node);
+    let start_time = Instant::now();
     // A claim's request has no other peer to fail over to.
     let is_for_claim = request.class == ReadClass::Demand;
     let connect_timeout = if is_for_claim { SILENCE_TIMEOUT } else { CONNECT_TIMEOUT };
@@ -123,7 +124,7 @@ async fn receive_copy(
     let is_for_new_writes = node.lock_replica().is_copy_for_new_writes(id);
     loop {
         let (response, _permit) = match is_for_claim {
-            true => match receive_hedged_response(server, &mut connection).await? {
+            true => match receive_hedged_response(server, &mut connection, start_time).await? {
                 Some(result) => result,
                 None => return Ok(()),
             },
@@ -157,11 +158,13 @@ async fn receive_copy(
 }
 
 /// Both peers answer a claim's request, and receiving a record takes twice its size. So a large
-/// response first waits for any other one. Returns `None` if it has, since it may be a duplicate.
+/// response first waits for any other one. Returns `None` if one has arrived since `start_time`, because
+/// this one may be a duplicate.
 async fn receive_hedged_response<'a>(
     server: &'a Server,
     connection: &mut Connection,
-) -> io::Result<Option<(ReadResponse, Option<MutexGuard<'a, ()>>)>> {
+    start_time: Instant,
+) -> io::Result<Option<(ReadResponse, Option<MutexGuard<'a, Option<Instant>>>)>> {
     let receiver = &mut connection.receiver;
     while receiver.count_buffered_bytes() < MAX_QUEUED_BYTES {
         if let Some(response) = receiver.receive_buffered()? {
@@ -169,13 +172,13 @@ async fn receive_hedged_response<'a>(
         }
         timeout(SILENCE_TIMEOUT, receiver.fill_buffer()).await??;
     }
-    let permit = server.large_response_lock.try_lock().ok();
-    if permit.is_none()
-        && timeout(LARGE_RESPONSE_DELAY, server.large_response_lock.lock()).await.is_ok()
-    {
+    let mut permit = timeout(LARGE_RESPONSE_DELAY, server.large_response_time.lock()).await.ok();
+    if permit.as_deref().is_some_and(|&time| time > Some(start_time)) {
         return Ok(None);
     }
-    Ok(Some((receiver.receive_unless_silent(SILENCE_TIMEOUT).await?, permit)))
+    let response = receiver.receive_unless_silent(SILENCE_TIMEOUT).await?;
+    permit.iter_mut().for_each(|time| **time = Some(Instant::now()));
+    Ok(Some((response, permit)))
 }
 
 /// Keeps a copy from outrunning the WAL, and from delaying commits that do not wait for it.

@@ -30,7 +30,7 @@ mod throttle;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use parking_lot::Mutex;
@@ -71,8 +71,8 @@ struct Server {
     background: BackgroundState,
     disk: Arc<Disk>,
     catch_up_period: Mutex<copy::CatchUpPeriod>,
-    /// Held while a large response to a claim's copy request is received.
-    large_response_lock: tokio::sync::Mutex<()>,
+    /// When the last large response to a claim's copy request arrived. Locked while one is received.
+    large_response_time: tokio::sync::Mutex<Option<Instant>>,
     report_requested: Notify,
     /// The slots whose digests are compared again soon.
     suspect_slots: Mutex<BTreeSet<Slot>>,
@@ -149,7 +149,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
         background: BackgroundState::new(disk.clone(), release_queue),
         disk,
         catch_up_period: Mutex::default(),
-        large_response_lock: Default::default(),
+        large_response_time: Default::default(),
         report_requested: Notify::new(),
         suspect_slots: Mutex::default(),
         peer_links: Mutex::default(),

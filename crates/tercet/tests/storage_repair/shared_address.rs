@@ -9,7 +9,7 @@ use tercet_net::Service;
 use super::*;
 use crate::data_directory::start_copy;
 use crate::proxy::Proxy;
-use crate::wire::WireClient;
+use crate::wire::{WireClient, find_storage_node};
 
 #[test]
 fn lease_from_a_superseded_process_allows_no_stale_read() {
@@ -85,11 +85,14 @@ fn read_connection_to_another_node_is_closed() {
     let (cluster, [node, ..]) = start_cluster(configure_cluster());
     let wire = WireClient::connect(&cluster);
     let (class, operation) = (ReadClass::Demand, ReadOperation::ProbeLogs { slots: vec![0] });
-    let request = ReadRequest { request_id: 0, storage_node: NodeId(999), class, operation };
+    let storage_node = find_storage_node(&wire.read_topology(), &cluster.node(node).address);
+    let request = ReadRequest { request_id: 0, storage_node, class, operation };
     wire.run(async {
         let connection = wire.network.connect(&cluster.node(node).address, Service::UrgentRead);
         let mut connection = connection.await.unwrap();
         connection.send(&request).await.unwrap();
+        connection.receive::<ReadResponse>().await.unwrap();
+        connection.send(&ReadRequest { storage_node: NodeId(999), ..request }).await.unwrap();
         connection.receive::<ReadResponse>().await.unwrap_err();
     });
 }
