@@ -15,4 +15,8 @@ Found by independent testing (model-run). After RENAME of a stream of 3M entries
 With a stream of 100 MB, the worst node grew by 3.5, 6.6 and 6.6 times its size before, and by 2.0 to 4.5 times in five runs after. By reading, the rest is those two copies, and a replica that lacks the
 record: it asks both peers, and receives and decodes each answer whole. That needs records to be read in fragments.
 
+**Third attempt.** The state file is written in parts (`checked_file_of_several_buffers_is_read_back`), and a replica receives a large record from one peer only. The digest that now confirms a load does not build a
+stream (`stream_is_hashed_in_parts_without_keeping_its_entries`), though it does build a list. The test still saw 4 or 5 times the size in 4 of 12 runs. In a profile of page faults, that node had part of the owner's record, two copies of the
+peer's, and as much again in its read threads, probably for folding the old stream for each of its readers.
+
 **Test.** `takeover_after_a_large_record_needs_few_copies_of_it_in_storage`, which is expected to fail.

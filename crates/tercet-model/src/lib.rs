@@ -72,8 +72,6 @@ pub enum Guard {
     RetainEarlierPartners,
     /// A hole covers only committed records, so a witness copies a claimant's adopted tail.
     WitnessAdoptedTail,
-    /// Of that tail it skips only what follows the hole of an earlier obligation.
-    SkipOnlyWitnessedRecords,
     /// A witness is released only after both its peers have acknowledged.
     ReleaseAfterBothPeers,
     /// It keeps its obligation if it has witnessed later records than they have acknowledged.

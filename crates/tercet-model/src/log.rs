@@ -345,9 +345,8 @@ impl LogModel {
         };
         let first_index = hole_end.max(replica.log.length);
         let earlier_index = replica.first_witnessed_index.unwrap_or(first_index);
-        let skipped_start =
-            earlier_index * u8::from(self.0.has_guard(Guard::SkipOnlyWitnessedRecords));
-        let skipped = skipped_start..replica.obligation.count_common_records(&writer.log);
+        // The witness log already has these, unless they were committed.
+        let skipped = earlier_index..replica.obligation.count_common_records(&writer.log);
         for index in (first_index..writer.log.length).filter(|index| !skipped.contains(index)) {
             replica.witnessed_epochs[index as usize] = Some(writer.log.epochs[index as usize]);
         }

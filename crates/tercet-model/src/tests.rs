@@ -174,7 +174,5 @@ fn leases_need_each_guard() {
 #[test]
 #[ignore = "takes minutes"]
 fn witness_of_two_epochs_is_safe() {
-    let parameters = build_parameters(3, 0, &[Lag, Lag]);
-    check_log(parameters);
-    check_log(Parameters { removed_guard: Some(Guard::SkipOnlyWitnessedRecords), ..parameters });
+    check_log(build_parameters(3, 0, &[Lag, Lag]));
 }
