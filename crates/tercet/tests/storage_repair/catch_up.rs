@@ -1,12 +1,12 @@
 //! A replica's catch-up neither delays writes nor falls behind them.
 
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tercet_log::HashRange;
 use tercet_log::message::{ReadItem, ReadOperation, ReadTarget};
 use tercet_net::Service;
-use tercet_testkit::{Cluster, NodeIndex, Role, wait_until};
+use tercet_testkit::{Cluster, NodeIndex, Role, allow_known_failure, wait_until};
 
 use crate::proxy::Proxy;
 use crate::wire::WireClient;
@@ -72,6 +72,13 @@ fn empty_disk_is_rebuilt_although_the_write_rate_exceeds_the_catch_up_rate() {
     }
 }
 
+fn restart_behind_proxy(cluster: &mut Cluster, node: NodeIndex, bytes_per_second: f64) {
+    let address = format!("127.0.0.1:{}", cluster.allocate_port());
+    Proxy::start(&address, bytes_per_second).set_target(&cluster.node(node).address);
+    cluster.node_mut(node).set_flag("--advertise", &address);
+    cluster.restart(node);
+}
+
 /// Returns a witness whose partner has failed, its other peer, and the bytes that it had copied.
 /// The peer sends at most `bytes_per_second` on each connection.
 fn start_without_partner(bytes_per_second: f64) -> (Cluster, [NodeIndex; 2], u64) {
@@ -80,10 +87,7 @@ fn start_without_partner(bytes_per_second: f64) -> (Cluster, [NodeIndex; 2], u64
     cluster.connect().call_until_success(["SET", "key", "witnessed"]);
     let start_bytes = read_copied_bytes(&cluster, witness);
     cluster.kill(partner);
-    let address = format!("127.0.0.1:{}", cluster.allocate_port());
-    Proxy::start(&address, bytes_per_second).set_target(&cluster.node(peer).address);
-    cluster.node_mut(peer).set_flag("--advertise", &address);
-    cluster.restart(peer);
+    restart_behind_proxy(&mut cluster, peer, bytes_per_second);
     (cluster, [witness, peer], start_bytes)
 }
 
@@ -132,4 +136,25 @@ fn snapshot_for_a_repair_waits_for_the_commit_of_the_newest_record() {
         sleep(Duration::from_millis(20));
     }
     reader.join().unwrap();
+}
+
+#[test]
+fn writes_resume_within_the_outage_limit_if_both_remaining_replicas_lag() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let [witness, peer, partner] = cluster.find_nodes(Role::Storage).try_into().unwrap();
+    restart_behind_proxy(&mut cluster, partner, 1e6);
+    for node in [witness, peer] {
+        cluster.kill(node);
+        (0..24).for_each(|_| write_large_value(&cluster));
+        restart_behind_proxy(&mut cluster, node, 1e6);
+    }
+    cluster.kill(partner);
+    let address = &cluster.get_addresses(Role::Compute)[0];
+    let write_value = || tercet_testkit::Connection::open(address)?.try_call(["SET", "key", "new"]);
+    let deadline = Instant::now() + Duration::from_secs(10);
+    while Instant::now() < deadline && !write_value().is_ok_and(|reply| reply.is_ok()) {
+        sleep(Duration::from_millis(100));
+    }
+    let is_late = Instant::now() >= deadline;
+    allow_known_failure(if is_late { Err("no write succeeded for 10 s".into()) } else { Ok(()) });
 }

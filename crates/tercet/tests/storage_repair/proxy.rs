@@ -16,7 +16,7 @@ struct Route {
 pub struct Proxy(Arc<Mutex<Route>>);
 
 impl Proxy {
-    /// `bytes_per_second` limits each direction of each connection.
+    /// `bytes_per_second` limits what the node sends on each connection.
     pub fn start(address: &str, bytes_per_second: f64) -> Self {
         let (listener, route) =
             (TcpListener::bind(address).unwrap(), Arc::<Mutex<Route>>::default());
@@ -25,7 +25,9 @@ impl Proxy {
             for client in listener.incoming().flatten() {
                 let mut route = route.lock().unwrap();
                 let Ok(server) = TcpStream::connect(&route.address) else { continue };
-                for pair in [[&client, &server], [&server, &client]] {
+                for (pair, rate) in
+                    [([&client, &server], f64::INFINITY), ([&server, &client], bytes_per_second)]
+                {
                     let [mut source, mut target] = pair.map(|stream| stream.try_clone().unwrap());
                     _ = target.set_nodelay(true);
                     spawn(move || {
@@ -33,7 +35,7 @@ impl Proxy {
                         while let Ok(length @ 1..) = source.read(&mut buffer)
                             && target.write_all(&buffer[..length]).is_ok()
                         {
-                            sleep(Duration::from_secs_f64(length as f64 / bytes_per_second));
+                            sleep(Duration::from_secs_f64(length as f64 / rate));
                         }
                         _ = target.shutdown(Shutdown::Both);
                     });
