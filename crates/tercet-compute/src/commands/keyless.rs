@@ -51,6 +51,7 @@ impl SessionState {
     ) -> CommandResult {
         let (node, arrival) = (self.node, self.earlier_arrival);
         let confirmation = commands.into_iter().map(Confirmation::from_command).max();
+        let input_bytes = self.client.activity.input_bytes.get();
         match confirmation.unwrap_or(Confirmation::Skipped) {
             Confirmation::Skipped if !node.may_have_stale_metadata(arrival.monotonic) => {
                 return Ok(());
@@ -65,6 +66,8 @@ impl SessionState {
             Confirmation::Attempted => _ = Box::pin(node.confirm_metadata(arrival)).await,
             Confirmation::Required => Box::pin(self.require_confirmation()).await?,
         }
+        // As without a wait, CLIENT LIST counts the running request in `qbuf`.
+        self.client.activity.input_bytes.set(input_bytes);
         self.refresh_metadata();
         self.check_connected_after_delay().map_err(|_| make_unconfirmed_error())
     }

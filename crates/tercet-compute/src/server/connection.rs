@@ -3,6 +3,7 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
 use std::time::Duration;
 
 use rustix::event::epoll::EventFlags;
@@ -67,7 +68,17 @@ impl Connection {
         if !self.transport.may_have_input() || !self.session.poll_input_space() {
             return Ok(0);
         }
-        let length = self.transport.receive(buffer)?;
+        let length = match self.transport.receive(buffer) {
+            // A client that closes without reading causes these. Reading ahead during a short wait
+            // must not discard the requests that have arrived.
+            Err(error)
+                if matches!(error.kind(), ConnectionReset | BrokenPipe | UnexpectedEof)
+                    && self.session.has_operation() =>
+            {
+                Some(0)
+            }
+            result => result?,
+        };
         self.session.record_read(check_time.filter(|_| !self.transport.may_have_input()));
         if length == Some(0) {
             self.session.handle_end_of_input();

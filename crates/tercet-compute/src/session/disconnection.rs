@@ -52,6 +52,10 @@ impl Session {
         self.client.mark_input_closed();
     }
 
+    pub fn has_operation(&self) -> bool {
+        self.operation.is_some()
+    }
+
     pub fn handle_end_of_input(&mut self) {
         self.handle_hangup();
         self.has_read_all_input = true;

@@ -1,5 +1,7 @@
 //! Changes of the settings, users and functions that the controllers store.
 
+use std::io::Write;
+use std::net::TcpStream;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -253,9 +255,7 @@ fn unconfirmed_message_waits_and_gets_no_retryable_error() {
     );
 }
 
-#[test]
-fn streamed_messages_share_their_confirmations() {
-    const MESSAGE_COUNT: usize = 5000;
+fn start_with_distant_zones() -> TercetCluster {
     let config = TercetConfig {
         builder: Cluster::builder().compute_nodes(1),
         schedule: &[],
@@ -264,7 +264,30 @@ fn streamed_messages_share_their_confirmations() {
         loop_disk_bytes: 0,
         seed: 0,
     };
-    let testbed = TercetCluster::start(&config).unwrap();
+    TercetCluster::start(&config).unwrap()
+}
+
+#[test]
+fn pipeline_executes_although_its_client_closes_during_a_confirmation() {
+    let testbed = start_with_distant_zones();
+    let mut observer = Client::connect_to_first(&testbed.cluster);
+    for _ in 0..100 {
+        let mut stream =
+            TcpStream::connect(&testbed.cluster.get_addresses(Role::Compute)[0]).unwrap();
+        stream.write_all(b"SELECT 0\nPUBLISH channel message\nINCR count\n").unwrap();
+        // The unread reply turns the close into a reset.
+        stream.peek(&mut [0]).unwrap();
+    }
+    // A wait of 150 ms, as on a loaded machine, discards a closed connection's requests.
+    wait_until("most pipelines have executed", DEFAULT_TIMEOUT, || {
+        observer.call("GET count").as_integer() > Some(80)
+    });
+}
+
+#[test]
+fn streamed_messages_share_their_confirmations() {
+    const MESSAGE_COUNT: usize = 5000;
+    let testbed = start_with_distant_zones();
     let mut client = Client::connect_to_first(&testbed.cluster);
     let mut send_times_ms = Vec::new();
     for _ in 0..MESSAGE_COUNT {

@@ -1,0 +1,8 @@
+# A client that closed without reading lost its PUBLISH and later commands
+
+- **Found by:** independent review (model-run) of [the fix that caused it](stale-metadata-without-controllers.md).
+- **Symptom:** 2 to 26% of the pipelines `SELECT 0`, `PUBLISH`, `INCR` were not executed.
+- **Cause:** the first reply provoked a reset. The node read ahead while PUBLISH waited, and the read's error ended the session.
+- **Fix:** during a wait, a reset only ends the input, as a half-close does. A wait of 150 ms still discards the requests.
+- **Test:** `pipeline_executes_although_its_client_closes_during_a_confirmation`.
+- **Notes:** CI found that the same wait made CLIENT LIST omit its own request from `qbuf`. Test: `conformance::tcl_introspection`.
