@@ -162,8 +162,24 @@ struct State {
     holder: LeaseHolder,
     leases: BTreeMap<LeaseId, Arc<SharedLease>>,
     links: BTreeMap<NodeId, Link>,
-    /// For a lease whose time has jumped ahead, each slot's last LSN that may have the earlier time.
-    misdated_lsns: BTreeMap<LeaseId, Vec<(Arc<SlotLog>, Lsn)>>,
+    misdated_lsns: BTreeMap<LeaseId, MisdatedLsns>,
+}
+
+/// For a lease whose time has jumped ahead, each slot's last LSN that may have the earlier time.
+struct MisdatedLsns {
+    jump_time: Time,
+    lsns: Vec<(Arc<SlotLog>, Lsn)>,
+}
+
+impl MisdatedLsns {
+    /// Forgets the LSNs that are committed or not yet assigned. Returns whether any remain.
+    fn retain_uncommitted(&mut self) -> bool {
+        self.lsns.retain_mut(|(log, lsn)| {
+            *lsn = log.last_lsn().min(*lsn);
+            log.commit_lsn() < *lsn
+        });
+        !self.lsns.is_empty()
+    }
 }
 
 #[derive(Default)]
@@ -233,8 +249,8 @@ impl Leases {
         // A lease connection that fails must not prevent appends.
         _ = timeout(2 * LEASE_DURATION, self.wait_for_clock_reading(node)).await;
         let state = &mut *self.state.lock();
-        for (id, lsns) in mem::take(&mut state.misdated_lsns) {
-            if lsns.iter().any(|(log, lsn)| log.commit_lsn() < log.last_lsn().min(*lsn)) {
+        for (id, mut lsns) in mem::take(&mut state.misdated_lsns) {
+            if lsns.retain_uncommitted() {
                 let slots = state.holder.list_slots(id);
                 tracing::warn!(?slots, "this node's clocks had stopped; ending the slots' epoch");
                 self.appender.fence(&slots);
@@ -402,6 +418,10 @@ impl Leases {
                 link.trigger.notify_one();
             }
         }
+        // A command checks the time just before it appends, so later records have the new one.
+        state.misdated_lsns.retain(|_, lsns| {
+            now.monotonic < lsns.jump_time + LEASE_DURATION || lsns.retain_uncommitted()
+        });
         for (id, renewal) in outcome.renewed_leases {
             let lease = &state.leases[&id];
             let find_offset = |replicas| STORAGE_CLOCKS.lock().find_median_offset(replicas);
@@ -413,7 +433,8 @@ impl Leases {
                     let logs = self.appender.collect_logs(&state.holder.list_slots(id));
                     // A command that is executing has yet to append its record.
                     let lsns = logs.into_iter().map(|log| (log.clone(), log.last_lsn() + 1));
-                    state.misdated_lsns.insert(id, lsns.collect());
+                    let lsns = MisdatedLsns { jump_time: now.monotonic, lsns: lsns.collect() };
+                    state.misdated_lsns.insert(id, lsns);
                 }
             }
             self.publish_renewal(lease, renewal);

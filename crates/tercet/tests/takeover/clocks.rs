@@ -226,6 +226,34 @@ fn ttl_from_a_stopped_zone_is_not_acknowledged() {
     tercet_testkit::allow_known_failure(outcome);
 }
 
+#[test]
+fn earlier_clock_step_ends_no_epoch_at_a_reconnection() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let clock = ShiftedClock::create(&cluster.directory().join("clock"), 0);
+    let replicas = cluster.find_nodes(Role::Storage);
+    for &node in &replicas {
+        clock.apply_to_node(cluster.node_mut(node));
+        restart_until_ready(&mut cluster, node);
+    }
+    let mut client = cluster.connect();
+    client.call_until_success(["SET", "key", "old"]);
+    clock.set_offsets(3000, 0);
+    std::thread::sleep(Duration::from_secs(2));
+    client.call_until_success(["GET", "key"]);
+
+    // The slot's first record since the step is uncommitted when a replica reconnects.
+    let mut connection = client.connect_to_owner("key").unwrap();
+    cluster.kill(replicas[0]);
+    cluster.pause(replicas[1]);
+    connection.send(["SET", "key", "new"]).unwrap();
+    cluster.restart(replicas[0]);
+    _ = connection.receive();
+    cluster.resume(replicas[1]);
+    client.call_until_success(["SET", "key", "new"]);
+    let log = cluster.read_log(cluster.find_nodes(Role::Compute)[0]);
+    assert!(!log.contains("clocks had stopped"), "{log}");
+}
+
 fn check_ttl_after_pause(command: &str, paused_roles: &[Role]) -> Result<(), String> {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
     let clock = ShiftedClock::create(&cluster.directory().join("clock"), 0);
