@@ -96,7 +96,7 @@ pub struct BackupStatus {
     pub restorable_time_ms: u64,
     pub is_continuous: bool,
     pub stored_bytes: u64,
-    /// How often, since the command started, log records expired before they were archived.
+    /// How often log records expired before they were archived.
     pub gap_count: u64,
 }
 

@@ -1,6 +1,7 @@
 //! Writes one increment: advances every slot past the writes acknowledged before it started.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -48,6 +49,8 @@ pub struct BackupWriter {
     metadata: MetadataTracker,
     /// As of the last complete increment.
     checkpoint: Checkpoint,
+    /// [`Source::dispute_count`] at the end of that increment.
+    dispute_count: u64,
     /// A failed write may still take effect, so it is repeated with the same contents.
     pending_manifest: Option<(Bytes, IncrementSummary)>,
 }
@@ -106,6 +109,7 @@ impl BackupWriter {
             progress,
             metadata,
             checkpoint,
+            dispute_count: source.dispute_count.load(Relaxed),
             source,
             pending_manifest: None,
         }
@@ -143,8 +147,7 @@ impl BackupWriter {
     async fn copy_increment(&mut self, is_last: bool) -> Result<IncrementSummary> {
         let is_format_2 = self.is_format_2();
         let source = Source { reads_tails: is_format_2, ..self.source.clone() };
-        let (start_times, is_start_disputed) = source.read_checked_clock().await?;
-        let start_ms = *start_times.start();
+        let start_ms = *source.read_clock().await?.start();
         let create_writer = || ObjectWriter::new(self.destination.clone());
         let confirm = async {
             let duration = if is_last { CONTROLLER_TIMEOUT } else { CONFIRMATION_TIMEOUT };
@@ -158,7 +161,8 @@ impl BackupWriter {
             tail_writer.add_item(item).await?;
         }
         let tail_frames = tail_writer.finish().await?;
-        let (end_times, is_end_disputed) = source.read_checked_clock().await?;
+        let end_times = source.read_clock().await?;
+        let dispute_count = source.dispute_count.load(Relaxed);
 
         // Nothing below waits, so a cancellation cannot lose the changes.
         let (metadata, mut extension) =
@@ -177,7 +181,7 @@ impl BackupWriter {
             metadata: if is_format_2 { Default::default() } else { metadata.clone() },
             frames: round.outputs.concat(),
             extension: is_format_2.then_some(extension),
-            is_time_disputed: is_start_disputed || is_end_disputed,
+            is_time_disputed: dispute_count != self.dispute_count,
         };
         if manifest.is_time_disputed {
             tracing::warn!(
@@ -201,6 +205,7 @@ impl BackupWriter {
             is_metadata_confirmed,
         };
         self.pending_manifest = Some((encoded.into(), summary));
+        self.dispute_count = dispute_count;
         let (lsns, epochs) = (round.positions, round.epochs);
         self.checkpoint = Checkpoint {
             next_increment: self.destination.increment + 1,

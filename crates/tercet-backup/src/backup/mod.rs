@@ -84,6 +84,7 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
         };
         let progress = Progress::new(source.clone(), args.continuous);
         if args.continuous {
+            tokio::spawn(source.clone().watch_clocks());
             let interval = args.archive_interval.saturating_mul(INCREMENTS_PER_REPORT);
             let reporter =
                 tokio::spawn(progress.clone().publish_changes(interval.min(MAX_REPORT_INTERVAL)));

@@ -20,7 +20,14 @@ pub struct Progress {
 
 impl Progress {
     pub fn new(source: Source, is_continuous: bool) -> Self {
-        let status = watch::Sender::new(BackupStatus { is_continuous, ..BackupStatus::default() });
+        // The alert needs an increase, also if the previous command has reported a gap.
+        let previous = BackupStatus::read(&source.controller.get_topology());
+        let gap_count = previous.map_or(0, |status| status.gap_count);
+        let status = watch::Sender::new(BackupStatus {
+            is_continuous,
+            gap_count,
+            ..BackupStatus::default()
+        });
         Self { source, status }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -21,23 +22,21 @@ use super::probe::PROBE_TIMEOUT;
 /// Clocks of two zones that agree this well make the other answers unnecessary.
 pub const MAX_DIFFERENCE_MS: u64 = 100;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+const READING_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Source {
     /// Bounds the cluster's time at the return. Before cluster version 5 it is this machine's time.
+    /// If two zones disagree and no majority decides, it adds 1 to `dispute_count`.
     pub async fn read_clock(&self) -> Result<RangeInclusive<u64>> {
-        Ok(self.read_checked_clock().await?.0)
-    }
-
-    /// Also returns whether the time is disputed: two zones disagree, and no majority decides.
-    pub async fn read_checked_clock(&self) -> Result<(RangeInclusive<u64>, bool)> {
         let start = Instant::now();
         loop {
             let topology = self.controller.get_topology();
             if topology.get_cluster_version() < LOG_PROBE_VERSION {
                 let time_ms = read_wall_clock_ms();
-                return Ok((time_ms..=time_ms, false));
+                return Ok(time_ms..=time_ms);
             }
-            if let Some(times) = self.read_median_clock(&topology).await {
+            if let Some((times, is_disputed)) = self.read_median_clock(&topology).await {
+                self.dispute_count.fetch_add(is_disputed.into(), Relaxed);
                 return Ok(times);
             }
             let timeout = self.retry_timeout;
@@ -46,6 +45,14 @@ impl Source {
                 "the time could not be read from a quorum of storage nodes within {timeout:?}"
             );
             sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Finds the disputes between rare increments, and during slow ones.
+    pub async fn watch_clocks(self) {
+        loop {
+            sleep(READING_INTERVAL).await;
+            _ = self.read_clock().await;
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -45,6 +46,8 @@ pub struct Source {
     pub verifies_positions: bool,
     /// When a fetch from each storage node last failed.
     pub fetch_failure_times: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
+    /// The readings of the clocks that found the time disputed.
+    pub dispute_count: Arc<AtomicU64>,
 }
 
 /// The items of one read request.
@@ -90,6 +93,7 @@ impl Source {
             takes_snapshots: true,
             verifies_positions: false,
             fetch_failure_times: Arc::default(),
+            dispute_count: Arc::default(),
         }
     }
 

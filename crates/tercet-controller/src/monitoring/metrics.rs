@@ -70,11 +70,7 @@ fn encode_status(status: &ClusterStatus, encoder: &mut DescriptorEncoder) -> fmt
             backup.is_continuous.into(),
         ),
         ("backup_stored_bytes", "Size of the current backup", backup.stored_bytes),
-        (
-            "backup_gaps",
-            "Gaps in the archived log since the backup command started",
-            backup.gap_count,
-        ),
+        ("backup_gaps", "Gaps in the archived log", backup.gap_count),
         ("cluster_version", "Raised by tercet finalize-upgrade", status.cluster_version.0.into()),
         ("moves_frozen", "1 after tercet freeze-moves", status.are_moves_frozen.into()),
         (

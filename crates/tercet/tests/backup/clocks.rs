@@ -210,3 +210,20 @@ fn restore_refuses_a_time_at_which_the_two_remaining_zones_disagreed() {
     cluster.run_command(&later);
     assert_eq!(client.call_until_success(["GET", "key"]).as_str(), Some("second"));
 }
+
+#[test]
+fn restore_refuses_a_disputed_time_between_two_uploads() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let clock = shift_clocks(&mut cluster, "b", &[Role::Storage, Role::Controller], -DAY_MS);
+    let location = cluster.directory().join("backups").display().to_string();
+    let arguments = ["backup", &location, "--continuous", "--archive-interval", "1h"];
+    let archiver = Archiver::spawn(&mut cluster, &arguments, &[]);
+    archiver.wait_for_time_ranges(&cluster, 1);
+    cluster.kill_nodes(&cluster.find_nodes_in_zone("c"));
+    let time = capture_time();
+    sleep(Duration::from_secs(6));
+    clock.set_offsets(0, 0);
+    archiver.stop(&mut cluster);
+    let restore = ["restore", &location, "--overwrite", "--time", &time];
+    assert_fails_with(cluster.build_command(&restore), "no complete backup that covers");
+}

@@ -150,6 +150,8 @@ fn restarted_archiver_does_not_continue_a_log_that_has_lost_its_last_record() {
     let archiver = Archiver::start(&mut cluster, "1h");
     archiver.wait_for_time_ranges(&cluster, 2);
     archiver.stop(&mut cluster);
+    // A later command must continue the count, or its first gap would be no increase.
+    cluster.run_command(&["backup", &archiver.location]);
     wait_until("the report of the gap", DEFAULT_TIMEOUT / 4, || {
         let read_metrics = |index| cluster.node(index).fetch_path("/metrics");
         let mut metrics = cluster.find_nodes(Role::Controller).into_iter().map(read_metrics);
