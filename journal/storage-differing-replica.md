@@ -26,6 +26,9 @@ Tests: `differing_replica_is_outvoted_and_repaired_without_the_scrubber`, `three
 | Loading a sorted set of 3.6M members, s | 0.47 | 0.54 |
 | Loading a stream of 2.4M entries, s (growth of the two busiest storage nodes, MiB) | 1.1 (313, 27) | 1.3 (672, 543) |
 
+**Regression.** An independent review (model-run) found that a load waited 1 s for a stalled peer before it asked the healthy one. It now changes peers after 50 ms plus four times its own
+time: `scan_does_not_wait_for_a_paused_peer`. If that other peer lags, the slot is then read unconfirmed.
+
 **Not fixed.** With a zone down or overloaded disks, a second read would halve the capacity that cold slots need, so there is none: `difference_is_not_served_while_a_zone_is_down`.
 A large key is confirmed at its end, which a reader of only its type, deadline or first members does not await.
 

@@ -34,8 +34,9 @@ pub trait PeerReader {
     /// Replaces the previous request to `peer`.
     fn send_request(&mut self, peer: NodeId, operation: ReadOperation);
 
-    /// Blocks. Returns `None` if `peer` is unavailable, or its answer has ended.
-    fn receive_item(&mut self, peer: NodeId) -> Option<ReadItem>;
+    /// Blocks. Returns `None` if `peer` is unavailable, or its answer has ended. A late peer is
+    /// left sooner if the caller has an `alternative`.
+    fn receive_item(&mut self, peer: NodeId, alternative: Option<NodeId>) -> Option<ReadItem>;
 
     fn report_difference(&mut self, slot: Slot, peer: NodeId);
 }
@@ -130,7 +131,7 @@ impl Verifier<'_> {
 
     /// Returns false at the end of the slot.
     fn receive_digests(&mut self, peer: NodeId) -> Result<bool, ReadError> {
-        let result = match self.reader.receive_item(peer) {
+        let result = match self.reader.receive_item(peer, self.candidates.get(1).copied()) {
             Some(ReadItem::Digests(digests)) => {
                 self.peer_digests = digests.into_iter();
                 return Ok(true);

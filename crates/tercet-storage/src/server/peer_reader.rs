@@ -21,6 +21,8 @@ const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A scan waits for one peer for [`PEER_TIMEOUT`] plus this multiple of its own time, so that a slow
 /// disk cannot delay the reads of the other replicas (I11).
 const MAX_WAIT_FACTOR: u32 = 4;
+/// Replaces [`PEER_TIMEOUT`] in that sum, once per request, if the other peer can be asked.
+const HEDGE_DELAY: Duration = Duration::from_millis(50);
 /// A peer that has exceeded that time is asked last for this long.
 const SLOW_PEER_DURATION: Duration = Duration::from_secs(30);
 
@@ -49,6 +51,7 @@ pub(super) struct PeerStreams<'a> {
     streams: BTreeMap<NodeId, PeerStream>,
     failed_peers: BTreeSet<NodeId>,
     start_time: Instant,
+    has_hedged: bool,
     wait_durations: BTreeMap<NodeId, Duration>,
 }
 
@@ -62,14 +65,20 @@ impl<'a> PeerStreams<'a> {
             streams,
             failed_peers,
             start_time: Instant::now(),
+            has_hedged: false,
             wait_durations,
         }
     }
 
-    fn get_remaining_wait(&self, peer: NodeId) -> Duration {
+    fn is_available(&self, peer: NodeId) -> bool {
+        let latency = self.server.peer_links.lock().get(&peer).map(|link| link.latency);
+        !self.failed_peers.contains(&peer) && latency < Some(PEER_TIMEOUT)
+    }
+
+    fn get_remaining_wait(&self, peer: NodeId, min_wait: Duration) -> Duration {
         let own_time = self.start_time.elapsed().saturating_sub(self.wait_durations.values().sum());
         let used_time = self.wait_durations.get(&peer).copied().unwrap_or_default();
-        (PEER_TIMEOUT + own_time * MAX_WAIT_FACTOR).saturating_sub(used_time)
+        (min_wait + own_time * MAX_WAIT_FACTOR).saturating_sub(used_time)
     }
 
     /// Runs `exchange`, unless the stream's own reader disconnects first.
@@ -136,15 +145,16 @@ impl<'a> PeerStreams<'a> {
 impl PeerReader for PeerStreams<'_> {
     fn sort_peers(&self, peers: &mut [NodeId]) {
         let (links, now) = (self.server.peer_links.lock(), Instant::now());
-        let is_slow =
-            |link: &PeerLink| link.timeout_time.is_some_and(|time| now < time + SLOW_PEER_DURATION);
-        peers.sort_by_key(|peer| links.get(peer).map(|link| (is_slow(link), link.latency)));
+        let get_recent_timeout =
+            |link: &PeerLink| link.timeout_time.filter(|&time| now < time + SLOW_PEER_DURATION);
+        peers.sort_by_key(|peer| {
+            links.get(peer).map(|link| (get_recent_timeout(link), link.latency))
+        });
     }
 
     fn send_request(&mut self, peer: NodeId, operation: ReadOperation) {
         self.streams.remove(&peer);
-        let latency = self.server.peer_links.lock().get(&peer).map(|link| link.latency);
-        if !self.failed_peers.contains(&peer) && latency < Some(PEER_TIMEOUT) {
+        if self.is_available(peer) {
             let request =
                 ReadRequest { request_id: 0, storage_node: peer, class: self.class, operation };
             let stream =
@@ -153,23 +163,30 @@ impl PeerReader for PeerStreams<'_> {
         }
     }
 
-    fn receive_item(&mut self, peer: NodeId) -> Option<ReadItem> {
+    fn receive_item(&mut self, peer: NodeId, alternative: Option<NodeId>) -> Option<ReadItem> {
         let mut stream = self.streams.remove(&peer)?;
         while stream.items.len() == 0 {
-            let (wait_start, max_wait) = (Instant::now(), self.get_remaining_wait(peer));
+            let can_hedge =
+                !self.has_hedged && alternative.is_some_and(|other| self.is_available(other));
+            let min_wait = if can_hedge { HEDGE_DELAY } else { PEER_TIMEOUT };
+            let (wait_start, max_wait) = (Instant::now(), self.get_remaining_wait(peer, min_wait));
             let exchange = self.receive_response(peer, &mut stream);
             let result = self.wait_for_peer(async { timeout(max_wait, exchange).await? });
             *self.wait_durations.entry(peer).or_default() += wait_start.elapsed();
             if let Err(error) = result {
                 tracing::debug!(%peer, %error, "a peer cannot confirm a scan");
-                self.failed_peers.insert(peer);
-                if error.kind() == io::ErrorKind::TimedOut {
-                    let link = PeerLink {
-                        latency: PEER_TIMEOUT,
+                let is_late = error.kind() == io::ErrorKind::TimedOut;
+                self.has_hedged |= is_late;
+                self.failed_peers.extend((!is_late || !can_hedge).then_some(peer));
+                if is_late {
+                    let mut links = self.server.peer_links.lock();
+                    let link = links.entry(peer).or_default();
+                    let latency = if can_hedge { link.latency } else { PEER_TIMEOUT };
+                    *link = PeerLink {
+                        latency,
                         timeout_time: Some(wait_start),
                         idle_connections: Vec::new(),
                     };
-                    self.server.peer_links.lock().insert(peer, link);
                 }
                 return None;
             }

@@ -102,17 +102,19 @@ fn slot_with_three_different_replicas_is_not_served() {
     assert!(reply.as_error().is_some(), "{reply:?}");
 }
 
+fn build_scan() -> ReadOperation {
+    let targets = vec![ReadTarget { slot: GOLD_SLOT, owner_epoch: None, min_lsn: 0 }];
+    ReadOperation::Scan { targets, hash_range: HashRange::ALL, max_key_bytes: Some(1 << 20) }
+}
+
 /// Returns the effects that `node` supplies for a load of `gold`'s slot, also if it then fails.
 fn scan_slot(cluster: &Cluster, node: NodeIndex) -> Vec<u8> {
-    let targets = vec![ReadTarget { slot: GOLD_SLOT, owner_epoch: None, min_lsn: 0 }];
-    let operation =
-        ReadOperation::Scan { targets, hash_range: HashRange::ALL, max_key_bytes: Some(1 << 20) };
     let wire = WireClient::connect(cluster);
     let items = wire.read_items(
         &wire.read_topology(),
         &cluster.node(node).address,
         Service::Read,
-        operation,
+        build_scan(),
     );
     let get_effects = |item| match item {
         ReadItem::Effects { effects, .. } => Some(effects),
@@ -156,4 +158,24 @@ fn differing_replica_is_outvoted_and_repaired_without_the_scrubber() {
     restart_compute_node(&mut cluster);
     assert_eq!(cluster.connect().call_until_success(["GET", "gold"]), "1000-coins".into());
     wait_for_metric(&cluster, nodes[0], "repaired_slots_total", 1);
+}
+
+/// Each round pauses the peer that the previous one has used. The median tolerates a busy machine.
+#[test]
+fn scan_does_not_wait_for_a_paused_peer() {
+    let (cluster, nodes) = start_cluster(configure_cluster().compute_nodes(1));
+    let mut durations = [1, 2, 1, 2, 1].map(|index| {
+        // A node finds within 2 s that a peer has resumed.
+        std::thread::sleep(Duration::from_millis(2200));
+        let wire = WireClient::connect(&cluster);
+        let topology = wire.read_topology();
+        cluster.pause(nodes[index]);
+        let start_time = Instant::now();
+        wire.read_items(&topology, &cluster.node(nodes[0]).address, Service::Read, build_scan());
+        let duration = start_time.elapsed();
+        cluster.resume(nodes[index]);
+        duration
+    });
+    durations.sort();
+    assert!(durations[2] < Duration::from_secs(1), "{durations:?}");
 }
