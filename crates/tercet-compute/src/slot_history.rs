@@ -4,8 +4,8 @@
 //! belong to a node that is already scanned, or is not on that list. So its former owner lists it.
 //! The controller stores the history for the next process at this address.
 
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -18,6 +18,8 @@ use crate::metadata_encoding::{decode_value, encode_value};
 
 /// No SCAN cursor can tell an older start.
 const RETENTION_MINUTES: u32 = 23 * 24 * 60;
+/// A prime, so that every bit of a cursor affects its index.
+const ISSUED_CURSOR_COUNT: u64 = 65_521;
 const NEVER_OWNED: u32 = 0;
 const STILL_OWNED: u32 = u32::MAX;
 
@@ -29,6 +31,8 @@ pub(crate) struct SlotHistory {
     /// By slot, the last Unix minute in which clients were directed to this node.
     last_minutes: Box<[AtomicU32]>,
     takeovers: Mutex<Takeovers>,
+    /// A direct-mapped cache of the SCAN cursors that this process has returned.
+    issued_cursors: Box<[AtomicU64]>,
 }
 
 /// The slots that were assigned to this process while another node was down.
@@ -62,7 +66,11 @@ impl SlotHistory {
     /// slots, and some that it had just taken over from other nodes.
     pub fn new(stored_value: Option<Bytes>, topology: &Topology, node_id: NodeId) -> Self {
         let last_minutes = (0..SLOT_COUNT).map(|_| AtomicU32::new(NEVER_OWNED)).collect();
-        let history = Self { last_minutes, takeovers: Mutex::default() };
+        let history = Self {
+            last_minutes,
+            takeovers: Mutex::default(),
+            issued_cursors: (0..ISSUED_CURSOR_COUNT).map(|_| AtomicU64::new(0)).collect(),
+        };
         if let Some(value) = stored_value {
             let ranges = decode_value(&value).unwrap_or(vec![(SlotRange::ALL, STILL_OWNED)]);
             ranges.into_iter().for_each(|(range, minute)| history.set_range(range, minute));
@@ -155,6 +163,14 @@ impl SlotHistory {
         let Takeovers { assignments, count, .. } = &*self.takeovers.lock();
         let recent = assignments.iter().filter(|(.., minute)| *minute >= unix_minute);
         (recent.map(|(range, ..)| *range).collect(), *count)
+    }
+
+    pub fn record_cursor(&self, cursor: u64) {
+        self.issued_cursors[(cursor % ISSUED_CURSOR_COUNT) as usize].store(cursor, Relaxed);
+    }
+
+    pub fn has_issued_cursor(&self, cursor: u64) -> bool {
+        self.issued_cursors[(cursor % ISSUED_CURSOR_COUNT) as usize].load(Relaxed) == cursor
     }
 
     pub fn was_owned_since(&self, slot: Slot, unix_minute: u32) -> bool {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, ServerCommand};
 
+use super::make_coded_error;
 use crate::session::SessionState;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -69,21 +70,26 @@ impl SessionState {
         // As without a wait, CLIENT LIST counts the running request in `qbuf`.
         self.client.activity.input_bytes.set(input_bytes);
         self.refresh_metadata();
-        self.check_connected_after_delay().map_err(|_| make_unconfirmed_error())
+        self.check_connected_after_delay().map_err(|_| self.make_unconfirmed_error())
     }
 
     async fn require_confirmation(&self) -> CommandResult {
         while !self.node.confirm_metadata(self.earlier_arrival).await {
             if self.node.is_confirmation_overdue() || self.client.is_close_requested() {
-                return Err(make_unconfirmed_error());
+                return Err(self.make_unconfirmed_error());
             }
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
         Ok(())
     }
-}
 
-/// Clients would repeat a message with a retryable error after their later ones.
-fn make_unconfirmed_error() -> CommandError {
-    "the command was not executed, because this node cannot confirm its users and functions".into()
+    /// CLUSTERDOWN makes a client reload its map, but some would repeat a message after their later ones.
+    fn make_unconfirmed_error(&self) -> CommandError {
+        let retries_out_of_order = match self.client.details.lock().get_library() {
+            "ioredis" | "redis-rs" => true,
+            library => library.starts_with("Glide") || self.is_fred,
+        };
+        let code = if retries_out_of_order { "ERR" } else { "CLUSTERDOWN" };
+        make_coded_error(format!("{code} This node cannot confirm its users and functions"))
+    }
 }

@@ -87,7 +87,7 @@ pub(crate) struct SessionState<W = &'static Worker> {
     /// A write got UNKNOWNOUTCOME since the last WAIT.
     pub has_unknown_outcome: bool,
     /// The client library is presumably fred.
-    pub(super) is_fred: bool,
+    pub is_fred: bool,
 }
 
 impl SessionState {

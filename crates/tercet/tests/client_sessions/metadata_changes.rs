@@ -217,7 +217,7 @@ fn login_that_a_deposed_node_could_not_confirm_is_restricted_and_then_closed() {
     let is_accepted = client.call("AUTH alice old").as_error().is_none();
     client.assert_replies(
         "PUBLISH channel message\nMULTI\nPUBLISH channel message\nEXEC\nPING",
-        "-ERR the command was not... | +OK | +QUEUED | -ERR the command was not... | +PONG",
+        "-CLUSTERDOWN... | +OK | +QUEUED | -CLUSTERDOWN... | +PONG",
     );
     other_nodes.iter().for_each(|&index| cluster.resume(index));
     client.assert_closed();
@@ -239,7 +239,7 @@ fn node_without_slots_serves_commands_without_keys_while_the_controllers_are_dow
 #[test]
 fn unconfirmed_message_waits_and_gets_no_retryable_error() {
     let cluster = start_single_node();
-    let mut client = Client::connect_to_first(&cluster);
+    let mut client = Client::connect_to_first(&cluster).set_library("ioredis", "6.0.0");
     client.assert_replies("PUBLISH channel first", "0");
     let peers = [Role::Storage, Role::Controller].map(|role| cluster.find_nodes(role)).concat();
     peers.iter().for_each(|&index| cluster.pause(index));

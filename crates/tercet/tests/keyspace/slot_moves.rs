@@ -160,6 +160,17 @@ fn scan_is_complete_if_the_client_drops_a_failed_node() {
         cluster.restart(node);
         wait_for_slot_count(&cluster, address, slot_count);
     }
+
+    // The nodes' numbers of takeovers now differ, and ioredis sends each call to any node.
+    let mut connections =
+        Vec::from_iter(addresses.iter().map(|address| Connection::open(address).unwrap()));
+    let mut cursor = "0".to_owned();
+    let has_ended = (0..expected.len()).any(|index| {
+        let reply = connections[1 + index % 2].call(["SCAN", &cursor]);
+        cursor = reply.as_array().unwrap()[0].as_str().unwrap().to_owned();
+        cursor == "0"
+    });
+    assert!(has_ended, "a scan that alternates between the nodes does not end");
 }
 
 #[test]

@@ -167,6 +167,7 @@ impl ServerContext<'_> {
         let result = Box::pin(self.scan_slots(slots, &mut call, &mut traversal)).await;
         let is_complete = result == Ok(ControlFlow::Continue(()));
         self.finish_traversal(traversal, Access::Read, result.map(drop)).await?;
+        self.node.slot_history.record_cursor(call.cursor.encode());
         self.reply.write_array_header(2);
         self.reply.write_bulk_integer(if is_complete { 0 } else { call.cursor.encode() });
         self.write_key_array(call.keys).await;
@@ -185,7 +186,9 @@ impl ServerContext<'_> {
         // A client may drop a failed node from its list, and continue on the others.
         let (takeovers, takeover_count) =
             &node.slot_history.list_takeovers_since(call.cursor.start_minute);
-        call.cursor.rewind(takeovers, *takeover_count);
+        // Another node's count says nothing, and a scan that alternates between nodes must end.
+        let is_own_cursor = node.slot_history.has_issued_cursor(call.cursor.encode());
+        call.cursor.rewind(if is_own_cursor { takeovers } else { &[] }, *takeover_count);
         let iter_slots_from = move |first: Slot| {
             let slots = SlotRange { first: first.max(slots.first), ..slots };
             slots.iter().filter(move |&slot| {
