@@ -1,6 +1,7 @@
 """Installs a conda-forge package and its dependencies. Arguments: NAME=VERSION DIRECTORY."""
 
 import asyncio
+import os
 import sys
 
 from rattler import VirtualPackage, install, solve
@@ -13,3 +14,5 @@ async def install_package(specification: str, directory: str) -> None:
 
 
 asyncio.run(install_package(*sys.argv[1:]))
+# A thread of rattler that takes the GIL during the interpreter's finalization aborts the process.
+os._exit(0)
