@@ -3,6 +3,6 @@
 - **Found by:** independent testing of the operator's tools (model-run).
 - **How it showed:** with 8 million members, the target failed over twice, and all slots lagged by 90 s.
 - **Cause:** a record, or a fetched key, is written by one script call of any length.
-- **Fix:** above 500,000 effects the slot is copied again, in calls of 1 MiB.
-- **Test:** `renamed_large_set_is_written_in_several_calls`.
+- **Fix:** above 500,000 elements the slot is copied again, in calls of 1 MiB. The first version counted effects, and independent testing found that it missed lists.
+- **Test:** `renamed_large_{set,list}_is_written_in_several_calls`.
 - **Cost:** the copy of the slot's other keys, during which the target has only a part of them.

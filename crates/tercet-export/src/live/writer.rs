@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tercet_backup::{Epochs, Item, ItemSink, Positions, Source, visit_keys};
-use tercet_data::effect::{Effect, EffectEncoder, Opcode, decode_effects};
+use tercet_data::effect::{Change, Effect, EffectEncoder, Opcode, decode_effects};
 use tercet_import::Shard;
 use tercet_loader::Pipeline;
 use tercet_log::{Epoch, LogPosition, Lsn, Slot};
@@ -26,7 +26,7 @@ use crate::snapshot::{Snapshot, SnapshotBuilder};
 /// A call blocks the target, so a snapshot is written in calls of about this size.
 const CALL_BYTES: usize = 1 << 20;
 /// A call with more can block the target until it fails over, so the slot is copied instead.
-const MAX_RECORD_EFFECT_COUNT: usize = 500_000;
+const MAX_RECORD_ELEMENT_COUNT: usize = 500_000;
 const FLUSH_BYTES: usize = 4 << 20;
 const MAX_CONCURRENT_FETCHES: usize = 32;
 
@@ -49,9 +49,14 @@ impl SlotState {
     }
 
     fn has_oversized_payload(&self) -> bool {
+        let count_elements = |effect: Effect| match effect.decode_change() {
+            Ok(Change::Push { elements, .. }) => elements.len(),
+            _ => 1,
+        };
         self.records.iter().chain(&self.fetched_keys).any(|(_, effects)| {
-            effects.len() > MAX_RECORD_EFFECT_COUNT
-                && decode_effects(effects).nth(MAX_RECORD_EFFECT_COUNT).is_some()
+            effects.len() > MAX_RECORD_ELEMENT_COUNT
+                && decode_effects(effects).flatten().map(count_elements).sum::<usize>()
+                    > MAX_RECORD_ELEMENT_COUNT
         })
     }
 

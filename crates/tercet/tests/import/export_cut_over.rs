@@ -193,13 +193,22 @@ fn missing_keys_are_fetched_while_a_storage_node_is_silent() {
 
 #[test]
 fn renamed_large_set_is_written_in_several_calls() {
+    check_rename_of_large_key("SADD", "SCARD");
+}
+
+#[test]
+fn renamed_large_list_is_written_in_several_calls() {
+    check_rename_of_large_key("RPUSH", "LLEN");
+}
+
+fn check_rename_of_large_key(add_command: &str, length_command: &str) {
     let (mut cluster, mut client, server, mut target) = start_both_sides(&[]);
-    let script = "for index = 1, 600000 do redis.call('SADD', KEYS[1], 'member' .. index) end";
-    client.call_until_success(["EVAL", script, "1", "{a}old"]);
+    let script = "for index = 1, 600000 do redis.call(ARGV[1], KEYS[1], 'member' .. index) end";
+    client.call_until_success(["EVAL", script, "1", "{a}old", add_command]);
     let exporter = start_export(&mut cluster, &server);
     call_all(&mut target, &["CONFIG RESETSTAT"]);
-    call_all(&mut client, &["RENAME {a}old {a}new", "SADD {a}new last"]);
-    wait_for_reply(&mut target, "SCARD {a}new", 600_001.into());
+    call_all(&mut client, &["RENAME {a}old {a}new", &format!("{add_command} {{a}}new last")]);
+    wait_for_reply(&mut target, &format!("{length_command} {{a}}new"), 600_001.into());
     let statistics = target.call_until_success(["INFO", "commandstats"]);
     let counts = statistics.as_str().unwrap().lines().filter_map(|line| {
         line.strip_prefix("cmdstat_eval")?.split(['=', ',']).nth(1)?.parse::<usize>().ok()
