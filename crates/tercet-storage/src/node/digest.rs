@@ -140,18 +140,15 @@ impl<F: FileSystem> StorageNode<F> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use tercet_cluster::{ClusterId, Owner, Placement, Topology};
+    use tercet_cluster::ClusterId;
     use tercet_data::KeyHasher;
     use tercet_data::effect::EffectEncoder;
     use tercet_log::durable::LogWrite;
-    use tercet_log::{
-        Epoch, Incarnation, NodeId, Record, RecordHeader, RecordKind, SlotRange, Time,
-    };
+    use tercet_log::{Epoch, Record, RecordHeader, RecordKind, Time};
     use tercet_simdisk::{SimulatedDisk, SimulatedFileSystem};
 
     use super::*;
+    use crate::node::recovery_tests::start_member;
     use crate::node::{NodeOptions, RecoveredDisk};
 
     /// A replica whose slot 0 has one committed record for each key and value of `writes`.
@@ -175,16 +172,7 @@ mod tests {
             let commit = LogWrite::Commit { slot: 0, lsn: header.lsn };
             disk.writer.write(&[LogWrite::Append(Record::new(header, &effects)), commit]).unwrap();
         }
-        let placement = Placement {
-            replicas: [1, 2, 3].map(NodeId),
-            replica_change: None,
-            assigned_owner: Owner { node: NodeId(4), incarnation: Incarnation(1), epoch: Epoch(1) },
-            advertised_owner: None,
-            handoff: None,
-            preferred_node: NodeId(4),
-        };
-        let slots = Arc::new(vec![(SlotRange::ALL, placement)].try_into().unwrap());
-        StorageNode::start(disk, NodeId(1), &Topology { slots, ..Topology::default() }, Time(0)).0
+        start_member(disk)
     }
 
     #[test]

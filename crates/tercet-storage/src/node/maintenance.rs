@@ -44,7 +44,8 @@ impl<F: FileSystem> StorageNode<F> {
         }
         let (status, boots) = (replica.get_status(), replica.get_boot_history());
         drop(replica);
-        let is_verified = status.unverified_slot_count == 0;
+        // The mark does not cover the file that lists the stale slots, which a rollback can revert.
+        let is_verified = status.unverified_slot_count == 0 && status.stale_slot_count == 0;
         self.status.lock().replica = status;
 
         let mut state = self.maintenance.lock();

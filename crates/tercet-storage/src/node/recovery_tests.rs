@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tercet_cluster::{ClusterId, Topology};
+use tercet_cluster::{ClusterId, Owner, Placement, Topology};
 use tercet_engine::fs::FileSystem;
 use tercet_log::durable::{LogWrite, WitnessWrite};
 use tercet_log::{Epoch, Incarnation, Record, RecordHeader, RecordKind};
@@ -32,6 +32,43 @@ fn boot_disk(disk: &SimulatedDisk, options: &NodeOptions) -> RecoveredDisk<Simul
     let mut recovered = RecoveredDisk::open(disk.mount(), options.clone(), 1).unwrap();
     recovered.start_boot(ClusterId(1), None).unwrap();
     recovered
+}
+
+/// Starts a member of every slot.
+pub(super) fn start_member(
+    disk: RecoveredDisk<SimulatedFileSystem>,
+) -> StorageNode<SimulatedFileSystem> {
+    let placement = Placement {
+        replicas: [1, 2, 3].map(NodeId),
+        replica_change: None,
+        assigned_owner: Owner { node: NodeId(4), incarnation: Incarnation(1), epoch: Epoch(1) },
+        advertised_owner: None,
+        handoff: None,
+        preferred_node: NodeId(4),
+    };
+    let slots = Arc::new(vec![(SlotRange::ALL, placement)].try_into().unwrap());
+    StorageNode::start(disk, NodeId(1), &Topology { slots, ..Topology::default() }, Time(0)).0
+}
+
+#[test]
+fn copy_from_before_the_detection_of_a_rollback_is_not_current() {
+    let (disk, options) = (SimulatedDisk::new(0), build_options());
+    boot_disk(&disk, &build_options());
+    let node = start_member(boot_disk(&disk, &options));
+    let copy = disk.save_image();
+    let witnessed_mark = tercet_log::DiskMark { boot_count: 1, wal_position: u64::MAX };
+    let hello = Hello {
+        compute_node: NodeId(4),
+        incarnation: Incarnation(1),
+        storage_node: node.id(),
+        witnessed_mark,
+    };
+    node.lock_replica().handle_hello(&hello).unwrap();
+    node.run_maintenance(Time(0)).unwrap();
+    node.marks.record_mark(VolatileMark { disk: node.lock_replica().mark(), witness_position: 0 });
+    disk.kill_process();
+    disk.restore_image(copy);
+    assert!(!boot_disk(&disk, &options).marks.is_disk_current());
 }
 
 #[test]

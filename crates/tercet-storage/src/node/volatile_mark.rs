@@ -52,7 +52,7 @@ impl MarkRecorder {
         self.is_disk_current.load(Ordering::Relaxed)
     }
 
-    /// Declares that each slot has all that it ever acknowledged, or is durably marked as stale.
+    /// Declares that each slot has all that it ever acknowledged.
     pub fn confirm_disk(&self) {
         self.is_disk_current.store(true, Ordering::Relaxed);
     }
