@@ -131,13 +131,17 @@ impl<F: FileSystem> CopyReceiver<F> {
         pace: &mut dyn FnMut(usize),
     ) -> Result<()> {
         let mut result = Ok(());
-        node.engine.read_witness_log(&mut |records| {
+        let read_result = node.engine.read_witness_log(&mut |records| {
             let byte_count = records.iter().map(|record| record.as_bytes().len()).sum();
             result = self.handle_records(node, records);
             pace(byte_count);
             let is_active = result.is_ok() && node.lock_replica().is_copy_active(self.id);
             if is_active { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        })?;
+        });
+        // The log is removed when the last obligation ends, also during this read.
+        if read_result.is_err() && node.lock_replica().get_status().witness_slot_count > 0 {
+            return read_result;
+        }
         result
     }
 
