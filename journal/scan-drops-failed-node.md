@@ -8,7 +8,8 @@
   cursors keep their size and stay valid across the upgrade.
 - **First attempt:** one bit allowed one such move. Independent review showed that an earlier takeover used it up.
 - **Second attempt:** independent review showed that a scan which alternates between nodes, as ioredis's does, then never ended. A node now
-  moves back only a cursor that it finds in a cache of 65,521 of its own.
+  moves back only a cursor that it finds in a cache of 65,521 of its own. It does so at most three times, because a peer that kept
+  failing also kept a scan from ending (`scan_ends_although_another_node_keeps_failing`).
 - **Test:** `scan_is_complete_if_the_client_drops_a_failed_node`.
 - **Cost:** a scan that spans a takeover can repeat the keys that a successor has listed before it.
 - **Still open:** a successor whose part of the scan has ended before the takeover, as for [KEYS](keys-across-nodes.md), or that has four takeovers, or replaces the cursor in that cache, between two calls.

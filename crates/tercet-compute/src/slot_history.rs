@@ -31,7 +31,8 @@ pub(crate) struct SlotHistory {
     /// By slot, the last Unix minute in which clients were directed to this node.
     last_minutes: Box<[AtomicU32]>,
     takeovers: Mutex<Takeovers>,
-    /// A direct-mapped cache of the SCAN cursors that this process has returned.
+    /// A direct-mapped cache of the SCAN cursors that this process has returned. The lowest byte of an
+    /// entry counts the rewinds of its scan.
     issued_cursors: Box<[AtomicU64]>,
 }
 
@@ -165,12 +166,14 @@ impl SlotHistory {
         (recent.map(|(range, ..)| *range).collect(), *count)
     }
 
-    pub fn record_cursor(&self, cursor: u64) {
-        self.issued_cursors[(cursor % ISSUED_CURSOR_COUNT) as usize].store(cursor, Relaxed);
+    pub fn record_cursor(&self, cursor: u64, rewind_count: u8) {
+        let entry = cursor << u8::BITS | u64::from(rewind_count);
+        self.issued_cursors[(cursor % ISSUED_CURSOR_COUNT) as usize].store(entry, Relaxed);
     }
 
-    pub fn has_issued_cursor(&self, cursor: u64) -> bool {
-        self.issued_cursors[(cursor % ISSUED_CURSOR_COUNT) as usize].load(Relaxed) == cursor
+    pub fn find_rewind_count(&self, cursor: u64) -> Option<u8> {
+        let entry = self.issued_cursors[(cursor % ISSUED_CURSOR_COUNT) as usize].load(Relaxed);
+        (entry >> u8::BITS == cursor).then_some(entry as u8)
     }
 
     pub fn was_owned_since(&self, slot: Slot, unix_minute: u32) -> bool {

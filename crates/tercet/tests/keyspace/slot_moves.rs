@@ -174,6 +174,30 @@ fn scan_is_complete_if_the_client_drops_a_failed_node() {
 }
 
 #[test]
+fn scan_ends_although_another_node_keeps_failing() {
+    let (mut cluster, _) = start_with_keys();
+    let (node, addresses) =
+        (cluster.find_nodes(Role::Compute)[0], cluster.get_addresses(Role::Compute));
+    let slot_count = count_slots(&cluster, &addresses[0]);
+    let (mut connection, mut cursor) = (Connection::open(&addresses[1]).unwrap(), 0);
+    let mut read_page = |count: &str| {
+        let reply = connection.call(["SCAN", &cursor.to_string(), "COUNT", count]);
+        cursor = reply.as_array().unwrap()[0].as_integer().unwrap();
+        cursor % 16_384
+    };
+    let mut has_advanced = false;
+    for _ in 0..4 {
+        let slot = read_page("50");
+        cluster.kill(node);
+        wait_for_slot_count(&cluster, &addresses[0], 0);
+        has_advanced |= read_page("1") >= slot;
+        cluster.restart(node);
+        wait_for_slot_count(&cluster, &addresses[0], slot_count);
+    }
+    assert!(has_advanced, "each takeover moved the cursor back");
+}
+
+#[test]
 fn scan_is_complete_if_an_unlisted_node_returns() {
     let (mut cluster, mut expected) = start_with_keys();
     let (index, addresses) =

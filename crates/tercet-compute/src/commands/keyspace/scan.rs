@@ -25,6 +25,8 @@ const SLOT_BITS: u32 = SLOT_COUNT.ilog2();
 /// JavaScript clients hold a cursor in a number, which has 53 bits. This leaves 22 days.
 const MINUTE_COUNT: u32 = 1 << (f64::MANTISSA_DIGITS - SLOT_BITS - CURSOR_BITS);
 const TAKEOVER_MODULUS: u32 = 4;
+/// A scan must end although another node keeps failing.
+const MAX_REWIND_COUNT: u8 = 3;
 /// A call returns early after this many reads from storage.
 const MAX_READ_COUNT: usize = 64;
 const MAX_SLOTS_PER_READ: usize = 256;
@@ -51,7 +53,8 @@ impl Cursor {
     }
 
     /// Moves back to the first of `takeovers`, if `takeover_count` has changed since the previous call.
-    fn rewind(&mut self, takeovers: &[SlotRange], takeover_count: u32) {
+    /// Returns whether it has moved.
+    fn rewind(&mut self, takeovers: &[SlotRange], takeover_count: u32) -> bool {
         let difference = self.start_minute.wrapping_sub(takeover_count) % TAKEOVER_MODULUS;
         self.start_minute = self.start_minute.saturating_sub(difference);
         if let Some(slot) = takeovers.iter().map(|range| range.first).min()
@@ -59,7 +62,9 @@ impl Cursor {
             && slot < self.slot
         {
             (self.slot, self.key_hash) = (slot, 0);
+            return true;
         }
+        false
     }
 
     fn encode(self) -> u64 {
@@ -76,6 +81,7 @@ struct ScanCall<'a> {
     cursor: Cursor,
     remaining_count: usize,
     read_count: usize,
+    rewind_count: u8,
     keys: KeyArray,
 }
 
@@ -162,12 +168,13 @@ impl ServerContext<'_> {
         let options = ScanOptions::parse(options, None)?;
         let slots = options.pattern.map_or(SlotRange::ALL, find_pattern_slots);
         let (remaining_count, keys) = (options.count, KeyArray::default());
-        let mut call = ScanCall { options, cursor, remaining_count, read_count: 0, keys };
+        let mut call =
+            ScanCall { options, cursor, remaining_count, read_count: 0, rewind_count: 0, keys };
         let mut traversal = self.begin_traversal();
         let result = Box::pin(self.scan_slots(slots, &mut call, &mut traversal)).await;
         let is_complete = result == Ok(ControlFlow::Continue(()));
         self.finish_traversal(traversal, Access::Read, result.map(drop)).await?;
-        self.node.slot_history.record_cursor(call.cursor.encode());
+        self.node.slot_history.record_cursor(call.cursor.encode(), call.rewind_count);
         self.reply.write_array_header(2);
         self.reply.write_bulk_integer(if is_complete { 0 } else { call.cursor.encode() });
         self.write_key_array(call.keys).await;
@@ -187,8 +194,11 @@ impl ServerContext<'_> {
         let (takeovers, takeover_count) =
             &node.slot_history.list_takeovers_since(call.cursor.start_minute);
         // Another node's count says nothing, and a scan that alternates between nodes must end.
-        let is_own_cursor = node.slot_history.has_issued_cursor(call.cursor.encode());
-        call.cursor.rewind(if is_own_cursor { takeovers } else { &[] }, *takeover_count);
+        let rewind_count = node.slot_history.find_rewind_count(call.cursor.encode());
+        let may_rewind = rewind_count.is_some_and(|count| count < MAX_REWIND_COUNT);
+        let has_moved =
+            call.cursor.rewind(if may_rewind { takeovers } else { &[] }, *takeover_count);
+        call.rewind_count = rewind_count.unwrap_or(0) + u8::from(has_moved);
         let iter_slots_from = move |first: Slot| {
             let slots = SlotRange { first: first.max(slots.first), ..slots };
             slots.iter().filter(move |&slot| {
