@@ -103,7 +103,7 @@ fn sparse_pages_of_large_hashes_stay_within_the_limit() {
     }
     let mut client = Client::connect_to_first(&cluster);
     // jemalloc returns free pages over 10 s.
-    wait_until("the sparse pages are released", DEFAULT_TIMEOUT, || {
+    wait_until("the sparse pages are released", Duration::from_secs(15), || {
         client.read_info_counter("used_memory_rss") <= 260 * MEGABYTE
     });
     assert!(read_other_types() == expected, "relocation has changed a value");

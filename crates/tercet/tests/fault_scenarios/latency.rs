@@ -42,6 +42,8 @@ fn zone_loss_does_not_delay_reads_of_other_slots() {
     let report = run_game("--fault pause:zone-a@1s+2s");
     let worst_p99_ms =
         report.series.iter().map(|second| second.unaffected.read.p99_ms).fold(0.0, f64::max);
+    allow_known_failure(check_latency("read p99", worst_p99_ms, 1.0));
+    // Quorum reads miss that target without a fault too.
     let limit_ms = 1.5 * report.series[0].unaffected.read.p99_ms;
     allow_known_failure(check_latency("read p99", worst_p99_ms, limit_ms));
 }
