@@ -153,3 +153,24 @@ fn restore_fails_only_for_a_library_that_was_replaced_in_an_outage_of_the_archiv
     cluster.run_command(&second);
     wait_for_library(&mut client, 2);
 }
+
+#[test]
+fn library_is_kept_if_its_absence_from_the_backup_is_unconfirmed() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let mut client = cluster.connect();
+    let archiver = Archiver::start(&mut cluster, "1h");
+    let controllers = cluster.find_nodes(Role::Controller);
+    cluster.kill_nodes(&controllers);
+    archiver.send_signal(Signal::TERM);
+    assert!(!archiver.wait_for_exit(&mut cluster).success());
+    controllers.into_iter().for_each(|index| cluster.restart(index));
+    load_library(&mut client, 1);
+
+    let restore = ["restore", &archiver.location, "--overwrite"];
+    let output = cluster.build_command(&restore).output().unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && stderr.contains("may be missing"), "{stderr}");
+    // A reset would have reached the compute node by then.
+    sleep(Duration::from_millis(500));
+    wait_for_library(&mut client, 1);
+}
