@@ -104,6 +104,7 @@ pub(crate) struct ClientActivity {
     pub reclaimable_bytes: Counter,
     pub has_overcommit_permit: AtomicBool,
     pub awaits_memory: AtomicBool,
+    pub awaits_metadata: AtomicBool,
     pub has_watches: AtomicBool,
 }
 

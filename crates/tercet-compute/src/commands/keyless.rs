@@ -1,5 +1,6 @@
 //! Keeps commands without keys, which no slot's fence stops, from using outdated users or functions.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, ServerCommand};
@@ -64,7 +65,7 @@ impl SessionState {
                 self.refresh_metadata();
                 return Ok(());
             }
-            Confirmation::Attempted => _ = Box::pin(node.confirm_metadata(arrival)).await,
+            Confirmation::Attempted => _ = Box::pin(self.confirm_metadata()).await,
             Confirmation::Required => Box::pin(self.require_confirmation()).await?,
         }
         // As without a wait, CLIENT LIST counts the running request in `qbuf`.
@@ -73,8 +74,15 @@ impl SessionState {
         self.check_connected_after_delay().map_err(|_| self.make_unconfirmed_error())
     }
 
+    async fn confirm_metadata(&self) -> bool {
+        self.client.activity.awaits_metadata.store(true, Relaxed);
+        let is_confirmed = self.node.confirm_metadata(self.earlier_arrival).await;
+        self.client.activity.awaits_metadata.store(false, Relaxed);
+        is_confirmed
+    }
+
     async fn require_confirmation(&self) -> CommandResult {
-        while !self.node.confirm_metadata(self.earlier_arrival).await {
+        while !self.confirm_metadata().await {
             if self.node.is_confirmation_overdue() || self.client.is_close_requested() {
                 return Err(self.make_unconfirmed_error());
             }

@@ -69,11 +69,11 @@ impl Connection {
             return Ok(0);
         }
         let length = match self.transport.receive(buffer) {
-            // A client that closes without reading causes these. Reading ahead during a short wait
-            // must not discard the requests that have arrived.
+            // A client that closes without reading causes these. Reading ahead during a routine
+            // confirmation must not discard the requests that have arrived.
             Err(error)
                 if matches!(error.kind(), ConnectionReset | BrokenPipe | UnexpectedEof)
-                    && self.session.has_operation() =>
+                    && self.session.is_awaiting_metadata() =>
             {
                 Some(0)
             }

@@ -7,6 +7,7 @@
 //! that gets TRYAGAIN or no reply on a random node, so only MOVED keeps their order.
 
 use std::os::fd::BorrowedFd;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tercet_commands::{CommandResult, CommandSpec, Handler, ServerCommand};
@@ -52,8 +53,8 @@ impl Session {
         self.client.mark_input_closed();
     }
 
-    pub fn has_operation(&self) -> bool {
-        self.operation.is_some()
+    pub fn is_awaiting_metadata(&self) -> bool {
+        self.client.activity.awaits_metadata.load(Relaxed)
     }
 
     pub fn handle_end_of_input(&mut self) {

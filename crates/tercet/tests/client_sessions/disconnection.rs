@@ -1,5 +1,7 @@
 //! A request that waits is discarded when its client disconnects or loses its permissions.
 
+use std::io::Write;
+use std::net::TcpStream;
 use std::time::Duration;
 
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_for_value, wait_until};
@@ -118,6 +120,27 @@ fn write_behind_a_long_command_of_its_connection_is_discarded() {
     observer.assert_replies("SCRIPT KILL", "+OK");
     wait_for_close(&mut observer, client_id);
     observer.assert_replies("EXISTS b", "0");
+}
+
+#[test]
+fn reset_discards_a_write_behind_a_short_wait() {
+    let cluster = start_single_node();
+    let [mut script_client, mut observer] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    observer.assert_replies("CONFIG SET busy-reply-threshold 1", "+OK");
+    script_client.send(&make_endless_script("a"));
+    observer.wait_for_reply("EXISTS a", "BUSY");
+    observer.assert_replies("CONFIG SET busy-reply-threshold 600000", "+OK");
+    let mut stream = TcpStream::connect(&cluster.get_addresses(Role::Compute)[0]).unwrap();
+    stream.write_all(b"CLIENT ID\nSET a 1\nSET b abandoned\n").unwrap();
+    // The unread reply turns the close into a reset.
+    let mut reply = [0; 32];
+    let length = stream.peek(&mut reply).unwrap();
+    let client_id = str::from_utf8(&reply[1..length]).unwrap().trim().parse().unwrap();
+    drop(stream);
+    observer.wait_for_reply("SET b current", "+OK");
+    observer.assert_replies("SCRIPT KILL", "+OK");
+    wait_for_close(&mut observer, client_id);
+    assert_eq!(observer.call("GET b").as_str(), Some("current"));
 }
 
 #[test]
