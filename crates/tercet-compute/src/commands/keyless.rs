@@ -52,9 +52,15 @@ impl SessionState {
         commands: impl IntoIterator<Item = &CommandSpec>,
     ) -> CommandResult {
         let (node, arrival) = (self.node, self.earlier_arrival);
-        let confirmation = commands.into_iter().map(Confirmation::from_command).max();
+        let (mut confirmation, mut may_write) = (Confirmation::Skipped, false);
+        for (index, spec) in commands.into_iter().enumerate() {
+            use ServerCommand::{Eval, EvalSha, Fcall};
+            confirmation = confirmation.max(Confirmation::from_command(spec));
+            may_write |=
+                index > 0 || matches!(spec.handler, Handler::Server(Eval | EvalSha | Fcall));
+        }
         let input_bytes = self.client.activity.input_bytes.get();
-        match confirmation.unwrap_or(Confirmation::Skipped) {
+        match confirmation {
             Confirmation::Skipped if !node.may_have_stale_metadata(arrival.monotonic) => {
                 return Ok(());
             }
@@ -66,12 +72,12 @@ impl SessionState {
                 return Ok(());
             }
             Confirmation::Attempted => _ = Box::pin(self.confirm_metadata()).await,
-            Confirmation::Required => Box::pin(self.require_confirmation()).await?,
+            Confirmation::Required => Box::pin(self.require_confirmation(may_write)).await?,
         }
         // As without a wait, CLIENT LIST counts the running request in `qbuf`.
         self.client.activity.input_bytes.set(input_bytes);
         self.refresh_metadata();
-        self.check_connected_after_delay().map_err(|_| self.make_unconfirmed_error())
+        self.check_connected_after_delay().map_err(|_| self.make_unconfirmed_error(may_write))
     }
 
     async fn confirm_metadata(&self) -> bool {
@@ -81,10 +87,10 @@ impl SessionState {
         is_confirmed
     }
 
-    async fn require_confirmation(&self) -> CommandResult {
+    async fn require_confirmation(&self, may_write: bool) -> CommandResult {
         while !self.confirm_metadata().await {
             if self.node.is_confirmation_overdue() || self.client.is_close_requested() {
-                return Err(self.make_unconfirmed_error());
+                return Err(self.make_unconfirmed_error(may_write));
             }
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
@@ -92,12 +98,14 @@ impl SessionState {
     }
 
     /// CLUSTERDOWN makes a client reload its map, but some would repeat a message after their later ones.
-    fn make_unconfirmed_error(&self) -> CommandError {
+    /// Any client would repeat a write after later ones, since no slot's refusal stops those.
+    fn make_unconfirmed_error(&self, may_write: bool) -> CommandError {
         let retries_out_of_order = match self.client.details.lock().get_library() {
-            "ioredis" | "redis-rs" => true,
+            // Early versions of ioredis 5 send no name.
+            "" | "ioredis" | "redis-rs" => true,
             library => library.starts_with("Glide") || self.is_fred,
         };
-        let code = if retries_out_of_order { "ERR" } else { "CLUSTERDOWN" };
+        let code = if may_write || retries_out_of_order { "ERR" } else { "CLUSTERDOWN" };
         make_coded_error(format!("{code} This node cannot confirm its users and functions"))
     }
 }

@@ -217,7 +217,13 @@ fn login_that_a_deposed_node_could_not_confirm_is_restricted_and_then_closed() {
     let is_accepted = client.call("AUTH alice old").as_error().is_none();
     client.assert_replies(
         "PUBLISH channel message\nMULTI\nPUBLISH channel message\nEXEC\nPING",
-        "-CLUSTERDOWN... | +OK | +QUEUED | -CLUSTERDOWN... | +PONG",
+        "-ERR This node cannot... | +OK | +QUEUED | -ERR This node cannot... | +PONG",
+    );
+    // Only a retry that cannot reorder writes or messages is invited.
+    let mut client = client.set_library("redis-py", "8.2.0");
+    client.assert_replies(
+        "PUBLISH channel message\nEVAL return 0",
+        "-CLUSTERDOWN... | -ERR This node cannot...",
     );
     other_nodes.iter().for_each(|&index| cluster.resume(index));
     client.assert_closed();
