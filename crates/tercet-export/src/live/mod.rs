@@ -202,13 +202,14 @@ impl Export<'_> {
         }
     }
 
-    /// Returns whether the target holds all that was written to it.
+    /// Returns whether the target holds all that was written to it, and no slot awaits a new copy.
     async fn check_markers(&self) -> Result<bool> {
+        let had_unknown_marker = self.writer.has_unknown_marker();
         let slot_count = self.writer.read_markers().await?;
         if slot_count > 0 {
             tracing::warn!(slot_count, "the target has lost writes; continuing from its markers");
         }
-        Ok(slot_count == 0)
+        Ok(slot_count == 0 && !had_unknown_marker)
     }
 
     /// Like [`Self::catch_up`], including fetched keys. Returns false as soon as it finds a client's write.
@@ -254,7 +255,7 @@ impl Export<'_> {
             return Ok(Some(CLIENT_WRITE_ERROR.to_owned()));
         }
         Ok((!is_intact || self.writer.has_unknown_marker())
-            .then(|| "the target has lost writes".to_owned()))
+            .then(|| "the target has lost writes, or a slot needed a new copy".to_owned()))
     }
 
     /// Removes the exporter's keys from the target.

@@ -34,6 +34,8 @@ const MAX_CONCURRENT_FETCHES: usize = 32;
 struct SlotState {
     /// The last marker that the target confirmed. `None` once it has shown another.
     marker: Option<Marker>,
+    /// The confirmed marker while `marker` is `None` because of an oversized payload.
+    recopy_marker: Option<Marker>,
     /// The records after the marker's LSN that have been read.
     records: Vec<(Lsn, Bytes)>,
     /// Of the last of `records`.
@@ -118,8 +120,8 @@ impl Writer {
         for (slot, marker) in markers {
             let mut state = self.lock_slot(slot);
             if state.marker.as_ref() != Some(&marker) {
+                difference_count += usize::from(state.recopy_marker.as_ref() != Some(&marker));
                 *state = SlotState::new(marker);
-                difference_count += 1;
             }
         }
         Ok(difference_count)
@@ -267,8 +269,14 @@ impl Writer {
             for &slot in &slots {
                 if self.lock_slot(slot).has_oversized_payload() {
                     self.set_markers([(slot, None)].into_iter()).await?;
+                    tracing::info!(
+                        slot,
+                        "a write exceeds {MAX_RECORD_ELEMENT_COUNT} elements; copying the slot again"
+                    );
                     // This discards the round's further records, and prevents a cut-over.
-                    *self.lock_slot(slot) = SlotState::default();
+                    let mut state = self.lock_slot(slot);
+                    let recopy_marker = state.marker.take();
+                    *state = SlotState { recopy_marker, ..SlotState::default() };
                 }
             }
             let calls = slots.iter().filter_map(|&slot| self.encode_records(slot).transpose());

@@ -205,7 +205,7 @@ fn check_rename_of_large_key(add_command: &str, length_command: &str) {
     let (mut cluster, mut client, server, mut target) = start_both_sides(&[]);
     let script = "for index = 1, 600000 do redis.call(ARGV[1], KEYS[1], 'member' .. index) end";
     client.call_until_success(["EVAL", script, "1", "{a}old", add_command]);
-    let exporter = start_export(&mut cluster, &server);
+    let mut exporter = start_export(&mut cluster, &server);
     call_all(&mut target, &["CONFIG RESETSTAT"]);
     call_all(&mut client, &["RENAME {a}old {a}new", &format!("{add_command} {{a}}new last")]);
     wait_for_reply(&mut target, &format!("{length_command} {{a}}new"), 600_001.into());
@@ -215,6 +215,8 @@ fn check_rename_of_large_key(add_command: &str, length_command: &str) {
     });
     let call_count: usize = counts.sum();
     assert!(call_count > 8, "{call_count} calls");
+    let output = exporter.read_output();
+    assert!(!output.contains("has lost writes"), "{output}");
     exporter.cut_over_with_retries();
     cluster.run_command(&["export", "--verify", "--target", &server.address()]);
 }
