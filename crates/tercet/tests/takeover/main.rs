@@ -124,8 +124,14 @@ fn background_load_does_not_undo_writes() {
 #[test]
 fn flushall_cancels_loading() {
     let (mut cluster, mut connection) = take_over_slowly(|_| {});
+    // FLUSHALL fails with ERR at an unclaimed slot, because it may have cleared earlier slots.
+    wait_until("the claim of all slots", TIMEOUT, || {
+        let controller = cluster.node(cluster.find_nodes(Role::Controller)[0]);
+        controller.fetch_path("/status.json").contains("\"is_serving\":true")
+    });
     assert_partly_resident(&mut connection);
-    assert!(call_when_loaded(&mut connection, &["FLUSHALL"]).is_ok());
+    let reply = call_when_loaded(&mut connection, &["FLUSHALL"]);
+    assert!(reply.is_ok(), "{reply:?}");
     for index in (0..KEY_COUNT).step_by(7) {
         assert_eq!(connection.call(["GET", &make_key(index)]), Value::Null);
     }
