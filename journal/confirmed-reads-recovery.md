@@ -1,6 +1,6 @@
 # Recovery at peak load is slower with confirmed reads
 
-Found by a benchmark comparison with 1394475 (model-run). Not fixed, and the cause is not established.
+Found by a benchmark comparison with 1394475 (model-run). Not fixed. Confirmed reads explain part of it.
 
 ```sh
 tercet-bench compare --systems tercet --players 300000 --leaderboard-members 300000 --rate 150000 \
@@ -8,6 +8,15 @@ tercet-bench compare --systems tercet --players 300000 --leaderboard-members 300
 ```
 
 Recovery rose from 0.35 to 0.80 s, and the other slots' read p99 from 5.9 to 42 ms. With `kill:compute-0@2s`, failed requests rose from 600 to 2,658.
+
+**That change alone.** Three alternating runs of the same command on an idle machine, at d2a060e and at its parent:
+
+| Commit | Pause: recovery, s | Pause: failed requests | Kill: failed requests |
+|---|---|---|---|
+| 3fa1310 | 0.35, 0.35, 0.35 | 5,140, 3,857, 5,033 | 441, 463, 732 |
+| d2a060e | 0.35, 0.35, 0.70 | 4,456, 4,809, 11,333 | 1,032, 1,692, 950 |
+
+Recovery from the kill took 0.30 s in every run. The rest of the difference may come from later commits, or from noise.
 
 **Lower rates.** These runs shared a busy machine. At 15,000 requests per second, recovery from the pause took 0.35 and 0.45 s both before
 [confirmed reads](storage-differing-replica.md) (3fa1310) and after them (1f7861a). At 30,000, with one development build and two runs each:
