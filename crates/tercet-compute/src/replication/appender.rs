@@ -212,6 +212,18 @@ impl Appender {
         }
     }
 
+    /// [`Self::fence`], after which the next claim avoids the uncommitted records.
+    pub fn withdraw_tails(&self, slots: &[(SlotRange, Epoch)]) {
+        for &(range, epoch) in slots {
+            self.update_state(|state, wakers| {
+                for slot in range.iter() {
+                    state.writer.withdraw_tail(slot, epoch);
+                    state.publish_status(slot, epoch, SlotStatus::Fenced, wakers);
+                }
+            });
+        }
+    }
+
     pub fn promote_learner(&self, slots: SlotRange, epoch: Epoch) {
         self.update_state(|state, _| state.writer.promote_learner(slots, epoch, read_time()));
     }

@@ -253,7 +253,7 @@ impl Leases {
             if lsns.retain_uncommitted() {
                 let slots = state.holder.list_slots(id);
                 tracing::warn!(?slots, "this node's clocks had stopped; ending the slots' epoch");
-                self.appender.fence(&slots);
+                self.appender.withdraw_tails(&slots);
             }
         }
     }

@@ -14,6 +14,7 @@ mod slot;
 mod streams;
 #[cfg(test)]
 mod tests;
+mod withdrawn_tails;
 mod witness;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -33,6 +34,7 @@ pub use self::replica_set::{
 };
 use self::slot::{Phase, SlotWriter};
 use self::streams::BACKGROUND_RETRY_DELAY;
+use self::withdrawn_tails::WithdrawnTail;
 use self::witness::WitnessSchedule;
 use crate::message::{HandoffNotice, Promise, ReplicaMessage, SlotProgress, WriterMessage};
 use crate::{
@@ -117,6 +119,7 @@ pub struct Writer {
     isolated_slots: BTreeMap<Slot, IsolatedSlot>,
     pending_append_count: usize,
     witness_schedule: WitnessSchedule,
+    withdrawn_tails: BTreeMap<Slot, WithdrawnTail>,
     lease_barriers: BTreeSet<(Time, Slot, Epoch)>,
     retries: BTreeSet<(Time, NodeId, Slot)>,
     uncommitted_bytes: usize,
@@ -392,8 +395,10 @@ impl Writer {
     fn handle_promises(&mut self, node: NodeId, promises: Vec<Promise>, now: Time) {
         let mut streams = Vec::new();
         for promise in promises {
+            let is_ignored = self.should_ignore_promise(node, &promise, now);
             let Some(writer) = self.slots.find(promise.slot, promise.epoch) else { continue };
-            if let Some(epoch_start) = writer.handle_promise(node, promise, now) {
+            if !is_ignored && let Some(epoch_start) = writer.handle_promise(node, promise, now) {
+                self.withdrawn_tails.remove(&writer.slot);
                 self.uncommitted_bytes += epoch_start.as_bytes().len();
                 let (lsn, record) = (epoch_start.header().lsn, epoch_start.as_bytes().clone());
                 let set = self.replica_sets.get_mut(writer.replica_set_index);

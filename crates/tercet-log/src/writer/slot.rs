@@ -75,7 +75,7 @@ pub(super) struct SlotWriter {
     claim_timestamp_ms: u64,
 }
 
-fn get_position(promise: &Promise) -> LogPosition {
+pub(super) fn get_position(promise: &Promise) -> LogPosition {
     LogPosition { epoch: promise.history.last_epoch(), lsn: promise.last_lsn }
 }
 

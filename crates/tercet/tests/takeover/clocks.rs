@@ -211,18 +211,28 @@ fn time_follows_the_clock_that_expiry_uses() {
 
 #[test]
 fn ttl_from_a_stopped_clock_is_withdrawn() {
-    check_ttl_after_pause("SET @ value EX 3600", &[Role::Compute]).unwrap();
+    check_ttl_after_pause("SET @ value EX 3600", &[Role::Compute], |_| {}).unwrap();
 }
 
 /// The size of the value makes GETEX run on another thread.
 #[test]
 fn offloaded_ttl_from_a_stopped_clock_is_withdrawn() {
-    check_ttl_after_pause("GETEX @ EX 3600", &[Role::Compute]).unwrap();
+    check_ttl_after_pause("GETEX @ EX 3600", &[Role::Compute], |_| {}).unwrap();
 }
 
 #[test]
-fn ttl_from_a_stopped_zone_is_not_acknowledged() {
-    let outcome = check_ttl_after_pause("SET @ value EX 3600", &[Role::Storage, Role::Compute]);
+fn ttl_from_a_stopped_zone_is_withdrawn() {
+    check_ttl_after_pause("SET @ value EX 3600", &[Role::Storage, Role::Compute], |_| {}).unwrap();
+}
+
+/// Only the process that wrote the records knows that they are misdated.
+#[test]
+fn ttl_from_a_stopped_zone_is_withdrawn_after_a_crash_of_the_owner() {
+    let roles = [Role::Storage, Role::Compute];
+    let outcome = check_ttl_after_pause("SET @ value EX 3600", &roles, |cluster| {
+        std::thread::sleep(Duration::from_millis(100));
+        cluster.restart(cluster.find_nodes(Role::Compute)[0]);
+    });
     tercet_testkit::allow_known_failure(outcome);
 }
 
@@ -254,7 +264,11 @@ fn earlier_clock_step_ends_no_epoch_at_a_reconnection() {
     assert!(!log.contains("clocks had stopped"), "{log}");
 }
 
-fn check_ttl_after_pause(command: &str, paused_roles: &[Role]) -> Result<(), String> {
+fn check_ttl_after_pause(
+    command: &str,
+    paused_roles: &[Role],
+    on_resume: impl FnOnce(&mut Cluster),
+) -> Result<(), String> {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
     let clock = ShiftedClock::create(&cluster.directory().join("clock"), 0);
     let nodes = Vec::from_iter(paused_roles.iter().map(|&role| cluster.find_nodes(role)[0]));
@@ -278,6 +292,7 @@ fn check_ttl_after_pause(command: &str, paused_roles: &[Role]) -> Result<(), Str
     let offset_ms = 50 - pause_start.elapsed().as_millis() as i64;
     clock.set_offsets(offset_ms, offset_ms);
     nodes.iter().for_each(|&node| cluster.resume(node));
+    on_resume(&mut cluster);
     let mut outcome = Ok(());
     for (connection, key) in connections.iter_mut().zip(&keys) {
         let is_acknowledged = connection.receive().is_ok_and(|reply| reply.as_error().is_none());

@@ -410,3 +410,30 @@ fn process_with_outdated_boot_count_neither_promises_nor_acknowledges() {
     assert_eq!(writer.poll_event(), Some(Event::Disconnect(B)));
     assert_eq!(send_acknowledgement(&mut writer, C, 1), None);
 }
+
+/// Returns the LSN that the next claim adopts after these promises. Only LSN 1 had committed.
+fn claim_after_withdrawal(promises: &[(NodeId, Lsn, Time)]) -> Option<Lsn> {
+    let mut writer = start_serving();
+    writer.append(writer.build_record(0, RecordKind::Effects, b"misdated").unwrap(), START);
+    writer.withdraw_tail(0, EPOCH);
+    let (slots, epoch) = (SlotRange::new(0, 0), Epoch(EPOCH.0 + 1));
+    writer.claim(
+        &Claim { slots, epoch, replicas: [A, B, C], learner: None, released_epoch: None },
+        0,
+    );
+    for &(node, last_lsn, now) in promises {
+        let history = build_history(&[(EPOCH.0, 1)]);
+        let promise = Promise { epoch, history, last_lsn, ..build_empty_promise(0) };
+        writer.handle_promises(node, vec![promise], now);
+    }
+    writer.slots.get(0).filter(|slot| slot.phase == Phase::Starting).map(|slot| slot.adopted.lsn)
+}
+
+#[test]
+fn withdrawn_tail_is_adopted_only_if_no_quorum_lacks_it() {
+    assert_eq!(claim_after_withdrawal(&[(A, 2, START), (B, 1, START)]), None);
+    assert_eq!(claim_after_withdrawal(&[(A, 2, START), (B, 1, START), (C, 1, START)]), Some(1));
+    assert_eq!(claim_after_withdrawal(&[(A, 2, START), (B, 2, START), (C, 1, START)]), Some(2));
+    let repeated_promise = (A, 2, START + COMMIT_TIMEOUT);
+    assert_eq!(claim_after_withdrawal(&[(A, 2, START), (B, 1, START), repeated_promise]), Some(2));
+}
