@@ -107,6 +107,10 @@ pub fn find_tercet_binary() -> PathBuf {
     })
 }
 
+fn acquire_permit(binary: &Path) -> Arc<ClusterPermit> {
+    ClusterPermit::acquire(&binary.with_file_name("cluster-permits"))
+}
+
 /// The shape and settings of a [`Cluster`].
 #[derive(Clone, Debug)]
 pub struct ClusterBuilder {
@@ -149,7 +153,7 @@ impl ClusterBuilder {
     /// Waits for free CPU capacity, starts the cluster, and returns once every slot is served.
     pub fn start(self) -> Cluster {
         let binary = self.binary.clone().unwrap_or_else(find_tercet_binary);
-        let permit = ClusterPermit::acquire(&binary.with_file_name("cluster-permits"));
+        let permit = acquire_permit(&binary);
         // The port layout of `tercet dev`, as given in docs/configuration.md.
         let node_count = 3 + self.storage_node_count + self.compute_node_count;
         let port_count =
@@ -168,6 +172,14 @@ impl ClusterBuilder {
         };
         cluster.start_supervisor();
         cluster
+    }
+
+    /// Calls `attempt` with new clusters until it returns true. The timeout excludes the wait for
+    /// CPU capacity, which can last until all other tests have ended.
+    #[track_caller]
+    pub fn retry_until(self, description: &str, mut attempt: impl FnMut(Cluster) -> bool) {
+        let _permit = acquire_permit(&self.binary.clone().unwrap_or_else(find_tercet_binary));
+        wait_until(description, DEFAULT_TIMEOUT, || attempt(self.clone().start()));
     }
 }
 

@@ -164,8 +164,7 @@ fn write_in_flight_does_not_overtake_a_read_that_is_redirected_to_the_same_node(
 
 #[test]
 fn write_in_flight_waits_for_the_retry_of_a_read_on_a_new_connection() {
-    wait_until("the read is repeated in time", DEFAULT_TIMEOUT, || {
-        let cluster = Cluster::start();
+    Cluster::builder().retry_until("the read is repeated in time", |cluster| {
         let address = &cluster.node(cluster.find_owner(HEALTHY_KEY)).address;
         let connect = || Client::connect(address).set_library("ioredis", "6.2.0");
         let mut client = connect();

@@ -1,8 +1,9 @@
 //! A connection's messages are published in order, and only after its earlier writes commit.
 
+use std::io::ErrorKind::{ConnectionReset, UnexpectedEof};
 use std::time::Duration;
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_for_value};
 
 use crate::forwarding::connect_as;
 use crate::support::{Client, start_single_node};
@@ -35,29 +36,48 @@ fn write_with_an_unknown_outcome_is_neither_announced_nor_confirmed() {
         ("EVAL 'redis.call(\"PUBLISH\", \"c\", \"script\")' 0", "null"),
         ("MULTI\nWAIT 2 1\nEXEC", "+OK | +QUEUED | [0]"),
     ];
-    wait_until("each write executes, and its connection stays open", DEFAULT_TIMEOUT, || {
-        let mut cluster = Cluster::start();
+    let description = "each write executes, and its connection stays open";
+    Cluster::builder().retry_until(description, |mut cluster| {
         cluster.connect().call_until_success(["SET", "k", "0"]);
         let (owner, storage) = (cluster.find_owner("k"), cluster.find_nodes(Role::Storage));
-        let mut subscriber = Client::connect_to_owner(&cluster, "k");
+        let [mut subscriber, mut observer] =
+            [(); 2].map(|()| Client::connect_to_owner(&cluster, "k"));
         let mut clients = cases.map(|_| Client::connect_to_owner(&cluster, "k"));
         subscriber.call("SUBSCRIBE c");
+        // A new connection needs a lease for its login.
+        for client in clients.iter_mut().chain([&mut observer]) {
+            client.assert_replies("PING", "+PONG");
+        }
         storage.iter().for_each(|&index| pause_all_threads(&cluster, index));
         for (client, (commands, _)) in clients.iter_mut().zip(cases) {
             client.send(&format!("INCR k\n{commands}"));
         }
-        std::thread::sleep(Duration::from_millis(50));
+        let executed_count = wait_for_value("each INCR is dispatched", DEFAULT_TIMEOUT, || {
+            let Ok(info) = observer.0.try_call(["INFO", "commandstats"]) else { return Some(0) };
+            let line =
+                info.as_str()?.lines().find_map(|line| line.strip_prefix("cmdstat_incr:"))?;
+            let [executed_count, rejected_count] = ["calls=", "rejected_calls="].map(|name| {
+                let value = line.split(',').find_map(|field| field.strip_prefix(name));
+                value.unwrap().parse::<usize>().unwrap()
+            });
+            (executed_count + rejected_count == cases.len()).then_some(executed_count)
+        });
+        if executed_count < cases.len() {
+            return false;
+        }
         pause_all_threads(&cluster, owner);
         cluster.kill_nodes(&storage);
         storage.iter().for_each(|&index| cluster.restart(index));
-        cluster.connect().call_until_success(["GET", "k"]);
+        cluster.connect().with_timeout(Duration::from_secs(2)).call_until_success(["GET", "k"]);
         cluster.resume(owner);
         for (client, (commands, expected)) in clients.iter_mut().zip(cases) {
-            if !format!("{:?}", client.0.receive()).contains("UNKNOWNOUTCOME") {
-                return false;
-            }
-            for expected in expected.split(" | ") {
-                let Ok(reply) = client.0.receive() else { return false };
+            for expected in ["-UNKNOWNOUTCOME"].into_iter().chain(expected.split(" | ")) {
+                let reply = match client.0.receive() {
+                    Err(error) if matches!(error.kind(), UnexpectedEof | ConnectionReset) => {
+                        return false;
+                    }
+                    result => result.expect(commands),
+                };
                 assert!(format!("{reply:?}").starts_with(expected), "{commands}: {reply:?}");
             }
         }
