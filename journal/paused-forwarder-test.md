@@ -11,5 +11,4 @@
 | Sent up to 0.1 ms before SIGSTOP | 8 of 1,500 |
 
 In the second and last case, the node can stop between its check for a hangup and its send. That write arrives late, like a delayed packet, which the
-guarantees allow after a closed connection. No check in the sender can exclude it. An owner that refused old requests would also refuse those of a
-slow sender, and would need a new exchange to avoid errors, so that was not built.
+guarantees allow after a closed connection. No check in the sender can exclude it. [The owner bounds the delay](stalled-forwarder-sends-abandoned-write.md).

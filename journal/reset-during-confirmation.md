@@ -7,5 +7,5 @@
 - **Test:** `pipeline_executes_although_its_client_closes_during_a_confirmation`.
 - **Failed attempt:** the first fix applied to every wait. Independent review (model-run) showed that a reset connection's SET behind a lock or a script of
   under 150 ms then overwrote a later acknowledged SET, which c671c9f discarded. Test: `reset_discards_a_write_behind_a_short_wait`.
-  A write behind a confirmation can still execute up to 150 ms after a reset, as it can after a half-close.
+  A write behind a confirmation [had the same fault](reset-write-overwrites-newer.md).
 - **Notes:** CI found that the same wait made CLIENT LIST omit its own request from `qbuf`. Test: `conformance::tcl_introspection`.

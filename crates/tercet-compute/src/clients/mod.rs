@@ -144,6 +144,8 @@ pub(crate) struct Client {
     are_messages_deferred: AtomicBool,
     is_publishing: AtomicBool,
     has_hung_up: AtomicBool,
+    /// Unlike after a half-close, no reply can reach the client.
+    pub is_reset: AtomicBool,
     /// The remaining requests get replies, but none may execute.
     pub are_requests_abandoned: AtomicBool,
     is_close_requested: AtomicBool,
@@ -362,6 +364,7 @@ impl Clients {
             are_messages_deferred: AtomicBool::new(false),
             is_publishing: AtomicBool::new(false),
             has_hung_up: AtomicBool::new(false),
+            is_reset: AtomicBool::new(false),
             are_requests_abandoned: AtomicBool::new(false),
             is_close_requested: AtomicBool::new(false),
             is_killed: AtomicBool::new(false),

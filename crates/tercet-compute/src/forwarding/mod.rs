@@ -2,6 +2,11 @@
 //!
 //! A *tunnel* is a connection to another compute node's bus port. It carries one [`Request`] at a
 //! time, which that node executes in a session of its own, and then the encoded replies.
+//!
+//! The sender can stall between its check of the client's connection and its send. That check follows
+//! the owner's previous message, which thus bounds its age. The owner first answers whether it has
+//! accepted the request. If not, the sender checks again, and confirms with an empty message.
+//!
 //! `journal/clients-forwarding.md` has the reasons, and the argument for I7 and I8.
 
 mod continuity;
@@ -20,12 +25,15 @@ use serde::{Deserialize, Serialize};
 use tercet_cluster::ComputeNode;
 use tercet_log::Incarnation;
 use tercet_net::{Connection, Network, Service};
+use tercet_wire::ClusterVersion;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 pub(crate) use self::continuity::{BACKLOG_DURATION, Continuity};
 pub(crate) use self::policy::Policy;
 
+/// Tunnels to or from a node without this version have no acceptance, confirmation or hangup.
+pub(crate) const HANGUP_VERSION: ClusterVersion = ClusterVersion(5);
 /// A slot can move again while its commands are in a tunnel.
 pub(crate) const MAX_HOP_COUNT: u8 = 3;
 /// Limits the idle tunnels, and those in use for each hop. Together they take half of the file

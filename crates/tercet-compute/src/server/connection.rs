@@ -57,6 +57,9 @@ impl Connection {
         self.transport.add_readiness(events);
         if events.intersects(CLOSE_EVENTS) {
             self.session.handle_hangup();
+            if events.intersects(EventFlags::HUP | EventFlags::ERR) {
+                self.session.handle_reset();
+            }
         }
         if !self.session.accepts_input() {
             return Ok(0);
@@ -75,6 +78,7 @@ impl Connection {
                 if matches!(error.kind(), ConnectionReset | BrokenPipe | UnexpectedEof)
                     && self.session.is_awaiting_metadata() =>
             {
+                self.session.handle_reset();
                 Some(0)
             }
             result => result?,

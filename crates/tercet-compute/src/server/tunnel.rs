@@ -6,19 +6,20 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
+use tercet_log::Time;
 use tercet_net::{Connection, Listener, Service};
-use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
 use super::connection::MAX_WRITE_BYTES;
 use crate::clients::Endpoints;
 use crate::event_loops::EventLoops;
-use crate::forwarding::{HEARTBEAT_INTERVAL, Request};
+use crate::forwarding::{HANGUP_VERSION, HEARTBEAT_INTERVAL, Request};
 use crate::node::Node;
 use crate::replica_endpoint::EndpointRole;
+use crate::replication::read_time;
 use crate::script_sharing::receive_script;
-use crate::session::Session;
+use crate::session::{PARK_TIMEOUT, Session};
 use crate::worker::Worker;
 
 /// Accepts the connections of the bus port, and spreads tunnels over the event loops.
@@ -61,34 +62,50 @@ fn is_other_target(node: &Node, target_address: &str) -> bool {
 
 async fn serve_tunnel(worker: &'static Worker, mut connection: Connection) {
     let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-    while let Ok(request) = connection.receive::<Request>().await {
+    let mut last_send_time = Time(0);
+    while let Ok(request) = accept_request(&mut connection, last_send_time).await {
         let (remote, role) = (request.client_address, EndpointRole::Primary);
         let endpoints = Endpoints { remote, local: remote, file_descriptor: -1, role };
         let mut session = Session::new(worker, endpoints, waker.clone());
         session.adopt_client(&request);
         let result = execute_commands(&mut session, &request.commands, &mut connection).await;
         session.close().await;
-        if result.is_err() {
-            return;
-        }
+        let Ok(send_time) = result else { return };
+        last_send_time = send_time;
     }
 }
 
+/// Returns the next request, once its client is known to have been connected recently.
+async fn accept_request(
+    connection: &mut Connection,
+    mut last_send_time: Time,
+) -> io::Result<Request> {
+    let request = connection.receive().await?;
+    if connection.sender.peer().max_version >= HANGUP_VERSION {
+        while read_time() >= last_send_time + PARK_TIMEOUT {
+            last_send_time = read_time();
+            connection.send(&false).await?;
+            connection.receive::<()>().await?;
+        }
+        connection.send(&true).await?;
+    }
+    Ok(request)
+}
+
 /// The session never looks for the end of a pipeline, so a refusal lasts for all of `commands`.
+/// Returns a time that precedes the send of the last reply.
 async fn execute_commands(
     session: &mut Session,
     mut commands: &[u8],
     connection: &mut Connection,
-) -> io::Result<()> {
+) -> io::Result<Time> {
     let Connection { sender, receiver } = connection;
     let client = session.get_client();
-    let hangup = Notify::new();
     // Ends if the sender gives up. Commands that are still waiting must then not execute.
     let receive_hangups = async {
         loop {
             receiver.receive::<()>().await?;
             client.mark_input_closed();
-            hangup.notify_one();
         }
     };
     let send_replies = async {
@@ -98,8 +115,6 @@ async fn execute_commands(
             tokio::select! {
                 biased;
                 result = advance_until(session, std::mem::take(&mut commands), has_output) => result?,
-                // The sender waits for a message that shows the delivery of its request.
-                () = hangup.notified() => {}
                 () = sleep(HEARTBEAT_INTERVAL) => {}
             }
             if session.is_finished() && !session.try_refuse_discarded_requests() {
@@ -128,7 +143,8 @@ async fn execute_commands(
         result = receive_hangups => return result,
         result = send_replies => result?,
     };
-    connection.send(&last_message).await
+    let send_time = read_time();
+    connection.send(&last_message).await.map(|()| send_time)
 }
 
 /// Executes `commands` and the session's earlier input until `is_done`. Fails if it is killed.

@@ -1,7 +1,8 @@
 //! What becomes of the requests that are not dispatched yet when their client disconnects.
 //!
 //! A half-closed connection still expects its replies, and looks like a closed one. So its requests
-//! execute, unless they have waited so long that the client may have sent them elsewhere.
+//! execute, unless they have waited so long that the client may have sent them elsewhere. After a reset,
+//! a write is also discarded if it could overwrite a newer one, however short its wait was.
 //!
 //! ioredis half-closes its connection to a node that has lost all slots. It repeats each request
 //! that gets TRYAGAIN or no reply on a random node, so only MOVED keeps their order.
@@ -17,17 +18,46 @@ use tercet_resp::{Protocol, RequestParser};
 use super::parking::{PARK_TIMEOUT, abandon_requests, make_disconnection_error};
 use super::{BatchEnd, Session, SessionState};
 use crate::replication::read_time;
+use crate::slots::LockedSlot;
 
 impl SessionState {
-    /// Notices a hangup whose event the reactor has not collected yet.
-    pub(super) fn poll_hangup(&self) {
-        let descriptor @ 0.. = self.client.endpoints.file_descriptor else { return };
-        // SAFETY: a connection keeps its socket open until `Session::close` has awaited the operation.
-        let socket = unsafe { BorrowedFd::borrow_raw(descriptor) };
-        let mut entries = [PollFd::new(&socket, PollFlags::RDHUP)];
-        if poll(&mut entries, Some(&Timespec::default())) == Ok(1) {
+    /// Whether the input is closed, even if the reactor has not collected that event yet.
+    pub(super) fn poll_hangup(&self) -> bool {
+        if self.poll_socket(PollFlags::RDHUP) {
             self.client.mark_input_closed();
         }
+        self.client.is_input_closed()
+    }
+
+    /// Whether the socket has one of `events`, or has been reset.
+    fn poll_socket(&self, events: PollFlags) -> bool {
+        let descriptor @ 0.. = self.client.endpoints.file_descriptor else { return false };
+        // SAFETY: a connection keeps its socket open until `Session::close` has awaited the operation.
+        let socket = unsafe { BorrowedFd::borrow_raw(descriptor) };
+        poll(&mut [PollFd::new(&socket, events)], Some(&Timespec::default())) == Ok(1)
+    }
+
+    /// Call for each write under the lock with which it executes, so that no wait can follow.
+    #[inline]
+    pub(super) fn admit_write(&mut self, locked: &mut LockedSlot, arrival: Time) -> CommandResult {
+        if locked.get_last_write_arrival() > arrival.max(self.reset_check_time) {
+            self.check_reset()?;
+        }
+        if !self.client.is_reset.load(Relaxed) {
+            locked.record_write_arrival(arrival);
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn check_reset(&mut self) -> CommandResult {
+        let now = read_time();
+        if self.client.is_reset.load(Relaxed) || self.poll_socket(PollFlags::empty()) {
+            self.client.kill();
+            return Err(make_disconnection_error());
+        }
+        self.reset_check_time = now;
+        Ok(())
     }
 
     /// Refuses an abandoned request, unless its dispatch will redirect it or change nothing.
@@ -51,6 +81,10 @@ impl Session {
     /// The client will send nothing more, but the socket may still have input.
     pub fn handle_hangup(&self) {
         self.client.mark_input_closed();
+    }
+
+    pub fn handle_reset(&self) {
+        self.client.is_reset.store(true, Relaxed);
     }
 
     pub fn is_awaiting_metadata(&self) -> bool {

@@ -280,7 +280,10 @@ impl Batch {
             Some(locked) => locked.readmit(access, self.arrival, &state.client.waker),
             None => node.slots.try_admit(slot, access, self.arrival, &state.client.waker),
         };
-        let locked = admission.ok()?;
+        let mut locked = admission.ok()?;
+        if access != Access::Read {
+            state.admit_write(&mut locked, self.arrival.monotonic).ok()?;
+        }
         let mut execution = state.create_execution(self.now, state.may_read_committed(spec));
         execution.attach_slot(locked, self.now);
         let offset = replies.get_offset();

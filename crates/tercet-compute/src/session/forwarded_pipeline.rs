@@ -17,19 +17,16 @@ use tercet_commands::CommandError;
 use tercet_log::{NodeId, Slot};
 use tercet_net::{Connection, Receiver};
 use tercet_resp::{Protocol, ReplyScanner, ReplyWriter};
-use tercet_wire::ClusterVersion;
 use tokio::time::{sleep, timeout};
 
 use super::operation::{Completion, Operation};
 use super::parking::{PARK_TIMEOUT, RETRY_INTERVAL, expects_redirects, make_disconnection_error};
 use super::{SessionState, SlotScope};
-use crate::forwarding::{Request, SILENCE_TIMEOUT, Tunnel};
+use crate::forwarding::{HANGUP_VERSION, Request, SILENCE_TIMEOUT, Tunnel};
 use crate::replication::read_clocks;
 
 /// Replies of this size are sent before more are received.
 const MAX_HELD_BYTES: usize = 128 << 10;
-/// An owner that does not support this version drops its replies when it is told of a hangup.
-const HANGUP_VERSION: ClusterVersion = ClusterVersion(5);
 
 struct Command {
     owner: NodeId,
@@ -53,8 +50,6 @@ struct Input<'a> {
     buffer: BytesMut,
     /// Otherwise only a reset of the tunnel makes the owner discard waiting commands.
     accepts_hangup: bool,
-    /// A message has shown that an owner that `accepts_hangup` got the commands.
-    is_acknowledged: bool,
 }
 
 impl ForwardedPipeline {
@@ -104,12 +99,7 @@ impl ForwardedPipeline {
                 Ok(Some(Tunnel { connection: Connection { sender, receiver }, .. })) => {
                     let accepts_hangup = sender.peer().max_version >= HANGUP_VERSION;
                     senders.extend(accepts_hangup.then_some(sender));
-                    Ok(Input {
-                        receiver,
-                        buffer: BytesMut::new(),
-                        accepts_hangup,
-                        is_acknowledged: false,
-                    })
+                    Ok(Input { receiver, buffer: BytesMut::new(), accepts_hangup })
                 }
                 Err(error) => Err(error.kind()),
             };
@@ -188,7 +178,7 @@ fn parse_refusal(slot: Slot, reply: &[u8]) -> CommandError {
 }
 
 impl SessionState {
-    /// Returns `None` if nothing was sent.
+    /// Returns `None` if the commands will not execute.
     async fn send_commands(
         &self,
         id: NodeId,
@@ -197,10 +187,8 @@ impl SessionState {
     ) -> io::Result<Option<Tunnel>> {
         let open = self.node.tunnels.open(&self.node.network, peer, self.forwarding.hop_count);
         let Ok(mut tunnel) = self.await_peer(id, peer, open).await else { return Ok(None) };
-        // The request's age is unknown, since this process may have been paused before reading it.
-        self.poll_hangup();
         // A client that has only half-closed gets a redirect for this and each later request.
-        if self.client.is_input_closed() {
+        if self.poll_hangup() {
             return Ok(None);
         }
         let request = Request {
@@ -211,9 +199,27 @@ impl SessionState {
             hop_count: self.forwarding.hop_count + 1,
             commands: commands.into(),
         };
-        let send = async { timeout(SILENCE_TIMEOUT, tunnel.connection.send(&request)).await? };
-        self.await_peer(id, peer, self.await_delivery(send)).await?;
-        Ok(Some(tunnel))
+        let send = self.send_request(&mut tunnel.connection, &request);
+        let send = async { timeout(SILENCE_TIMEOUT, send).await? };
+        let is_accepted = self.await_peer(id, peer, self.await_delivery(send)).await?;
+        Ok(is_accepted.then_some(tunnel))
+    }
+
+    /// Returns false if the owner will not execute `request`, because the client has hung up.
+    async fn send_request(
+        &self,
+        connection: &mut Connection,
+        request: &Request,
+    ) -> io::Result<bool> {
+        connection.send(request).await?;
+        let awaits_acceptance = connection.sender.peer().max_version >= HANGUP_VERSION;
+        while awaits_acceptance && !connection.receive::<bool>().await? {
+            if self.poll_hangup() {
+                return Ok(false);
+            }
+            connection.send(&()).await?;
+        }
+        Ok(true)
     }
 
     /// Fails soon after the client's hangup, so that undelivered commands are not retransmitted.
@@ -232,7 +238,7 @@ impl SessionState {
         }
     }
 
-    /// Awaits `transfer`, unless the peer fails or the client's connection is killed first.
+    /// Awaits `transfer`, unless the peer fails or the client's connection is killed or reset first.
     async fn await_peer<T>(
         &self,
         id: NodeId,
@@ -246,11 +252,12 @@ impl SessionState {
         let wait_for_failure = async {
             _ = self.node.controller.watch_topology().wait_for(has_failed).await;
         };
+        let is_disconnected = || self.client.is_killed() || self.client.is_reset.load(Relaxed);
         tokio::select! {
             biased;
             result = transfer => result,
             () = wait_for_failure => Err(io::Error::other("the node is down")),
-            () = wait_until(|| self.client.is_killed()) => Err(io::ErrorKind::ConnectionAborted.into()),
+            () = wait_until(is_disconnected) => Err(io::ErrorKind::ConnectionAborted.into()),
         }
     }
 
@@ -258,7 +265,7 @@ impl SessionState {
     /// nothing.
     async fn receive_replies(
         &self,
-        Input { receiver, buffer: input, accepts_hangup, is_acknowledged }: &mut Input<'_>,
+        Input { receiver, buffer: input, accepts_hangup }: &mut Input<'_>,
         command: &Command,
         replies: &mut Vec<u8>,
     ) -> io::Result<usize> {
@@ -270,7 +277,7 @@ impl SessionState {
                     break length;
                 }
                 let receive = receiver.receive_unless_silent::<Bytes>(SILENCE_TIMEOUT);
-                let message = match std::mem::replace(is_acknowledged, *accepts_hangup) {
+                let message = match accepts_hangup {
                     true => receive.await?,
                     false => self.await_delivery(receive).await?,
                 };

@@ -41,6 +41,7 @@ use self::delegation::MAX_INLINE_ARGUMENT_COUNT;
 use self::dispatch::{Batch, Dispatch};
 use self::memory_account::MemoryAccount;
 use self::operation::{Completion, Operation};
+pub(crate) use self::parking::PARK_TIMEOUT;
 use self::pipeline_end::PipelineEnd;
 pub(crate) use self::refusals::SlotScope;
 use self::replies::ReplyQueue;

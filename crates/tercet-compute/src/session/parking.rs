@@ -25,7 +25,7 @@ use crate::replication::{ClockReading, read_time};
 use crate::slots::{Access, AdmissionError, LockedSlot};
 
 /// Below the shortest default timeout of a client (250 ms).
-pub(super) const PARK_TIMEOUT: Duration = Duration::from_millis(150);
+pub(crate) const PARK_TIMEOUT: Duration = Duration::from_millis(150);
 /// The time within which a slot that is taken over serves all its keys.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// Covers several lease renewals.
@@ -60,7 +60,10 @@ impl SessionState {
             let is_planned = start_time.is_some() && is_change_planned(node, slot);
             let admission_error =
                 match node.slots.try_admit(slot, access, self.arrival, &self.client.waker) {
-                    Ok(locked) => {
+                    Ok(mut locked) => {
+                        if access != Access::Read {
+                            self.admit_write(&mut locked, self.arrival.monotonic)?;
+                        }
                         // All commands of a transaction or script are checked against one user.
                         if !holds_other_slot {
                             self.refresh_metadata();

@@ -66,6 +66,8 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub earlier_arrival: ClockReading,
     /// When the current request was dispatched.
     pub(super) start_time: Time,
+    /// The connection had not been reset at this time.
+    pub(super) reset_check_time: Time,
     pub(super) refusals: Refusals,
     pub operation_scope: Option<SlotScope>,
     pub memory_account: Arc<MemoryAccount>,
@@ -123,6 +125,7 @@ impl SessionState {
             arrival: read_clocks(),
             earlier_arrival: read_clocks(),
             start_time: Time(0),
+            reset_check_time: Time(0),
             refusals: Refusals::default(),
             operation_scope: None,
             has_pending_commits: false,

@@ -90,6 +90,16 @@ impl LockedSlot {
         self.state.disable_spinning();
     }
 
+    #[inline]
+    pub fn get_last_write_arrival(&self) -> Time {
+        self.state.last_write_arrival
+    }
+
+    #[inline]
+    pub fn record_write_arrival(&mut self, arrival: Time) {
+        self.state.last_write_arrival = self.state.last_write_arrival.max(arrival);
+    }
+
     /// [`Slots::try_admit`] for a slot that is still locked after an earlier command.
     #[inline]
     pub fn readmit(

@@ -58,6 +58,8 @@ struct SlotState {
     owned: Option<OwnedSlot>,
     /// When the slot stopped being served.
     interruption_time: Time,
+    /// The latest arrival of a write whose client could get its reply.
+    last_write_arrival: Time,
 }
 
 /// Whether a handoff may proceed without the slot's lock.

@@ -1,9 +1,11 @@
 //! A request that waits is discarded when its client disconnects or loses its permissions.
 
-use std::io::Write;
-use std::net::TcpStream;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::mpsc;
 use std::time::Duration;
 
+use tercet_bench::testbed::{TercetCluster, TercetConfig};
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_for_value, wait_until};
 
 use crate::forwarding::connect_as_jedis;
@@ -122,6 +124,100 @@ fn write_behind_a_long_command_of_its_connection_is_discarded() {
     observer.assert_replies("EXISTS b", "0");
 }
 
+/// Resets a new connection once its node has read `commands`. Returns the client's ID.
+fn send_and_reset(cluster: &Cluster, commands: &str) -> i64 {
+    let mut stream = TcpStream::connect(&cluster.get_addresses(Role::Compute)[0]).unwrap();
+    stream.write_all(format!("CLIENT ID\n{commands}\n").as_bytes()).unwrap();
+    let mut reply = [0; 32];
+    let length = stream.read(&mut reply).unwrap();
+    // Unlike a drop, this takes effect even while another test's starting child holds the descriptor.
+    rustix::net::connect_unspec(&stream).unwrap();
+    str::from_utf8(&reply[1..length]).unwrap().lines().next().unwrap().parse().unwrap()
+}
+
+#[test]
+fn write_of_a_reset_connection_does_not_overwrite_a_newer_one() {
+    let config = TercetConfig {
+        builder: Cluster::builder().compute_nodes(1),
+        schedule: &[],
+        zone_round_trip: Duration::from_millis(20),
+        is_proxy_busy_polling: false,
+        loop_disk_bytes: 0,
+        seed: 0,
+    };
+    let testbed = TercetCluster::start(&config).unwrap();
+    let cluster = &testbed.cluster;
+    let (mut writer, mut observer) = (cluster.connect(), Client::connect_to_first(cluster));
+    let mut pipelines = vec![
+        "PUBLISH channel message\nSET k abandoned",
+        "AUTH default x\nSET k abandoned",
+        "EVAL 'return 1' 0\nMULTI\nSET k abandoned\nEXEC",
+        "EVAL 'return redis.call(\"SET\", \"k\", \"abandoned\")' 0",
+        "SET other 1\nWAIT 1 0\nSET k abandoned",
+        "PUBLISH channel message\nMSET other 1 k abandoned",
+    ];
+    pipelines.retain(|pipeline| {
+        writer.call_until_success(["DEL", "k"]);
+        let client_id = send_and_reset(cluster, pipeline);
+        writer.call_until_success(["SET", "k", "current"]);
+        wait_for_close(&mut observer, client_id);
+        writer.call_until_success(["GET", "k"]).as_str() != Some("current")
+    });
+    assert!(pipelines.is_empty(), "{pipelines:?} overwrote a newer write");
+}
+
+/// Proxies `port` from 127.0.0.1 to 127.0.0.2. A connection's input stops at the segment that has
+/// `marker`, which the receiver gets together with the stream to its destination.
+fn start_holding_proxy(port: u16, marker: &'static str) -> mpsc::Receiver<(Vec<u8>, TcpStream)> {
+    let listener = TcpListener::bind(("127.0.0.1", port)).unwrap();
+    let (sender, receiver) = mpsc::channel();
+    std::thread::spawn(move || {
+        for mut source in listener.incoming().flatten() {
+            let Ok(mut target) = TcpStream::connect(("127.0.0.2", port)) else { continue };
+            let [mut input, mut output] =
+                [&target, &source].map(|stream| stream.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut input, &mut output));
+            let sender = sender.clone();
+            std::thread::spawn(move || {
+                let mut buffer = [0; 4096];
+                while let Ok(length @ 1..) = source.read(&mut buffer) {
+                    if String::from_utf8_lossy(&buffer[..length]).contains(marker) {
+                        _ = sender.send((buffer[..length].to_vec(), target));
+                        return;
+                    }
+                    _ = target.write_all(&buffer[..length]);
+                }
+            });
+        }
+    });
+    receiver
+}
+
+#[test]
+fn owner_discards_a_forwarded_write_that_arrives_long_after_its_client_has_closed() {
+    let mut cluster = Cluster::builder().compute_nodes(2).start();
+    let (owner, port) = (cluster.find_owner("b"), cluster.allocate_port());
+    let held_segments = start_holding_proxy(port, "abandoned");
+    // Peers connect to this port at the node's advertised host, 127.0.0.1.
+    cluster.node_mut(owner).set_flag("--bus-listen", format!("127.0.0.2:{port}"));
+    cluster.restart(owner);
+    let other = cluster.find_nodes(Role::Compute).into_iter().find(|&index| index != owner);
+    let address = &cluster.node(other.unwrap()).address;
+    let (client, (segment, mut stream)) =
+        wait_for_value("a write is forwarded", DEFAULT_TIMEOUT, || {
+            cluster.build_command(&["drain", "--no-wait", address]).output().unwrap();
+            let mut client = Client::connect(address).set_library("Lettuce", "6.3.2");
+            client.send("SET b abandoned");
+            Some((client, held_segments.recv_timeout(Duration::from_secs(1)).ok()?))
+        });
+    client.close();
+    cluster.connect().call_until_success(["SET", "b", "current"]);
+    std::thread::sleep(Duration::from_millis(200));
+    stream.write_all(&segment).unwrap();
+    std::thread::sleep(Duration::from_millis(300));
+    assert_eq!(cluster.connect().call_until_success(["GET", "b"]).as_str(), Some("current"));
+}
+
 #[test]
 fn reset_discards_a_write_behind_a_short_wait() {
     let cluster = start_single_node();
@@ -130,13 +226,7 @@ fn reset_discards_a_write_behind_a_short_wait() {
     script_client.send(&make_endless_script("a"));
     observer.wait_for_reply("EXISTS a", "BUSY");
     observer.assert_replies("CONFIG SET busy-reply-threshold 600000", "+OK");
-    let mut stream = TcpStream::connect(&cluster.get_addresses(Role::Compute)[0]).unwrap();
-    stream.write_all(b"CLIENT ID\nSET a 1\nSET b abandoned\n").unwrap();
-    // The unread reply turns the close into a reset.
-    let mut reply = [0; 32];
-    let length = stream.peek(&mut reply).unwrap();
-    let client_id = str::from_utf8(&reply[1..length]).unwrap().trim().parse().unwrap();
-    drop(stream);
+    let client_id = send_and_reset(&cluster, "SET a 1\nSET b abandoned");
     observer.wait_for_reply("SET b current", "+OK");
     observer.assert_replies("SCRIPT KILL", "+OK");
     wait_for_close(&mut observer, client_id);
@@ -182,7 +272,6 @@ fn running_script_keeps_the_permissions_with_which_it_started() {
 
 #[test]
 fn half_closed_connection_completes_a_long_pipeline_of_short_waits() {
-    use std::io::{Read, Write};
     const PAIR_COUNT: usize = 300;
     let cluster = start_single_node();
     let mut other = Client::connect_to_first(&cluster);
@@ -202,7 +291,6 @@ fn half_closed_connection_completes_a_long_pipeline_of_short_waits() {
 
 #[test]
 fn half_closed_connection_gets_the_replies_of_its_forwarded_commands() {
-    use std::io::{Read, Write};
     let cluster = Cluster::start();
     let mut owner = Client::connect_to_owner(&cluster, "b");
     owner.assert_replies("CONFIG SET busy-reply-threshold 1", "+OK");
