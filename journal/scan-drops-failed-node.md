@@ -10,6 +10,10 @@
 - **Second attempt:** independent review showed that a scan which alternates between nodes, as ioredis's does, then never ended. A node now
   moves back only a cursor that it finds in a cache of 65,521 of its own. It does so at most three times, because a peer that kept
   failing also kept a scan from ending (`scan_ends_although_another_node_keeps_failing`).
+- **Third fix:** with few keys or a large COUNT, a successor's first call was also its last, and `scan_iter` listed 201 of 300 keys. redis-py drops
+  a node only during its first round of calls, so its first call now returns a cursor at the end of the last slot. The second follows the takeover.
+  Probing the other nodes before the last reply would leave a window. Test: `scan_of_redis_py_is_complete_if_the_first_calls_reach_the_last_slots`.
 - **Test:** `scan_is_complete_if_the_client_drops_a_failed_node`.
 - **Cost:** a scan that spans a takeover can repeat the keys that a successor has listed before it.
-- **Still open:** a successor whose part of the scan has ended before the takeover, as for [KEYS](keys-across-nodes.md), or that has four takeovers, or replaces the cursor in that cache, between two calls.
+- **Still open:** for other clients, a successor whose part of the scan has ended before the takeover, since no request follows, as for [KEYS](keys-across-nodes.md).
+  So is a successor that has four takeovers, or replaces the cursor in that cache, between two calls.

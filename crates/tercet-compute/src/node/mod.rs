@@ -190,6 +190,11 @@ impl Node {
         })
     }
 
+    pub fn has_peer_with_slots(&self) -> bool {
+        let ranges = self.controller.get_topology().get_advertised_ranges();
+        ranges.iter().any(|&(_, id)| id != self.ownership.node_id)
+    }
+
     /// The node of `topology` to which `slot`'s clients are directed.
     pub fn find_owner(&self, topology: &Topology, slot: Slot) -> Option<NodeId> {
         let id = self.ownership.served_epochs.find_owner(slot, topology.slots.get(slot)?)?.node;

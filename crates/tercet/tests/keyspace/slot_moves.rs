@@ -173,6 +173,37 @@ fn scan_is_complete_if_the_client_drops_a_failed_node() {
     assert!(has_ended, "a scan that alternates between the nodes does not end");
 }
 
+/// redis-py drops a failed node during its first round of calls, and keeps the other nodes' replies.
+#[test]
+fn scan_of_redis_py_is_complete_if_the_first_calls_reach_the_last_slots() {
+    assert_eq!(count_keys_missed_after_first_calls("redis-py"), 0);
+}
+
+#[test]
+fn scan_of_an_unnamed_client_is_complete_if_the_first_calls_reach_the_last_slots() {
+    tercet_testkit::allow_known_failure(match count_keys_missed_after_first_calls("") {
+        0 => Ok(()),
+        missing_count => Err(format!("SCAN omitted {missing_count} keys")),
+    });
+}
+
+fn count_keys_missed_after_first_calls(library: &str) -> usize {
+    let (cluster, expected) = start_with_keys();
+    let (addresses, mut actual) = (cluster.get_addresses(Role::Compute), Keys::new());
+    let mut scans = [0, 1].map(|index| {
+        let mut connection = Connection::open(&addresses[index]).unwrap();
+        assert!(connection.call(["CLIENT", "SETINFO", "LIB-NAME", library]).is_ok());
+        let reply = connection.call(["SCAN", "0", "COUNT", "1000000"]);
+        let Some([cursor, keys]) = reply.as_array() else { panic!("SCAN returned {reply:?}") };
+        actual.extend(collect_keys(keys));
+        NodeScan { connection, cursor: cursor.as_integer().filter(|&cursor| cursor != 0) }
+    });
+    cluster.kill(cluster.find_nodes(Role::Compute)[2]);
+    wait_for_slot_count(&cluster, &addresses[2], 0);
+    scans.iter_mut().for_each(|scan| actual.extend(scan.read_rest()));
+    expected.difference(&actual).count()
+}
+
 #[test]
 fn scan_ends_although_another_node_keeps_failing() {
     let (mut cluster, _) = start_with_keys();

@@ -12,6 +12,7 @@ use tercet_log::{SLOT_COUNT, Slot, SlotRange};
 
 use super::traversal::{SCAN_BATCH_SIZE, Traversal, Visit, make_read_error, prefetch_slots};
 use super::{KeyArray, find_pattern_slots};
+use crate::clients::Origin;
 use crate::commands::ServerContext;
 use crate::execution::Execution;
 use crate::node::Node;
@@ -59,7 +60,7 @@ impl Cursor {
         self.start_minute = self.start_minute.saturating_sub(difference);
         if let Some(slot) = takeovers.iter().map(|range| range.first).min()
             && difference != 0
-            && slot < self.slot
+            && (slot, 0) < (self.slot, self.key_hash)
         {
             (self.slot, self.key_hash) = (slot, 0);
             return true;
@@ -164,7 +165,8 @@ impl ServerContext<'_> {
         cursor: &[u8],
         options: &[&[u8]],
     ) -> CommandResult {
-        let cursor = Cursor::decode(ScanOptions::parse_cursor(cursor)?, read_unix_minute());
+        let encoded_cursor = ScanOptions::parse_cursor(cursor)?;
+        let cursor = Cursor::decode(encoded_cursor, read_unix_minute());
         let options = ScanOptions::parse(options, None)?;
         let slots = options.pattern.map_or(SlotRange::ALL, find_pattern_slots);
         let (remaining_count, keys) = (options.count, KeyArray::default());
@@ -172,13 +174,25 @@ impl ServerContext<'_> {
             ScanCall { options, cursor, remaining_count, read_count: 0, rewind_count: 0, keys };
         let mut traversal = self.begin_traversal();
         let result = Box::pin(self.scan_slots(slots, &mut call, &mut traversal)).await;
-        let is_complete = result == Ok(ControlFlow::Continue(()));
+        let mut is_complete = result == Ok(ControlFlow::Continue(()));
+        if is_complete && encoded_cursor == 0 && self.needs_second_call() {
+            (call.cursor.slot, call.cursor.key_hash) = (SlotRange::ALL.last, u64::MAX);
+            is_complete = false;
+        }
         self.finish_traversal(traversal, Access::Read, result.map(drop)).await?;
         self.node.slot_history.record_cursor(call.cursor.encode(), call.rewind_count);
         self.reply.write_array_header(2);
         self.reply.write_bulk_integer(if is_complete { 0 } else { call.cursor.encode() });
         self.write_key_array(call.keys).await;
         Ok(())
+    }
+
+    /// redis-py drops a failed node during its first round of calls, and keeps the other nodes'
+    /// replies. Only a later call can list the slots that this node has taken over by then.
+    fn needs_second_call(&self) -> bool {
+        self.origin == Origin::Client
+            && matches!(self.session.client.details.lock().get_library(), "redis-py" | "valkey-py")
+            && self.node.has_peer_with_slots()
     }
 
     /// Breaks if some of `slots` remain for another call.
