@@ -7,5 +7,5 @@
 - **Failed attempt:** waiting 3 s. The node closed the connection first, and ioredis again repeated the messages out of order.
 - **Test:** `unconfirmed_message_waits_and_gets_no_retryable_error`.
 - **Second attempt:** independent review (model-run) showed that CLUSTERDOWN for all other libraries reordered the messages of ioredis 5.4, which sends no name,
-  and the writes of a script without declared keys. Both now get ERR. An unnamed publisher therefore stays with a partitioned node until it reloads its map.
+  and the writes of a script without declared keys. ERR for both [kept them in a partitioned zone](keyless-client-stays-in-partition.md).
   Test: `login_that_a_deposed_node_could_not_confirm_is_restricted_and_then_closed`.

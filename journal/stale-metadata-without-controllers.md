@@ -8,6 +8,8 @@
   If nothing answers, commands that affect others are refused.
 - **Rejected:** refusing AUTH and SUBSCRIBE too. Clients in a partitioned zone could not log in for their redirects, nor operators for INFO.
   Such a node cannot tell a revocation from an outage, so it accepts the login, and closes it when it learns of a revocation.
+- **Statistics** were exempt at first. They now need the confirmation too, except for a `default` user without a password. INFO only omits them,
+  because ioredis, fred and GLIDE cannot connect without it.
 - **Tests:** `resumed_node_with_stopped_clocks_serves_no_revoked_user`, `resumed_node_without_controllers_runs_no_replaced_function`,
   `login_that_a_deposed_node_could_not_confirm_is_restricted_and_then_closed`, whose login is an expected failure.
 - **Notes:** the first version confirmed the time of the connection's latest input, which each wait advanced. A client that kept sending

@@ -34,6 +34,10 @@ const SECTIONS: [Section; 13] = [
     ("Keyspace", true, write_keyspace),
 ];
 
+/// These hold no statistics, and clients read them when they connect.
+const HANDSHAKE_SECTIONS: [&str; 5] =
+    ["Server", "Persistence", "Replication", "Modules", "Cluster"];
+
 struct Report {
     text: String,
     /// The endpoint that answers.
@@ -222,7 +226,14 @@ fn write_keyspace(node: &Node, report: &mut Report) {
 impl ServerContext<'_> {
     pub(super) fn execute_info(&mut self, names: &[&[u8]]) {
         let mut report = Report { text: String::new(), role: self.session.client.endpoints.role };
+        // A slot's lease confirms the reply of a transaction or script.
+        let has_statistics = !self.session.needs_confirmed_statistics()
+            || self.execution.get_slot().is_some()
+            || self.node.is_metadata_confirmed(self.session.earlier_arrival);
         for (title, is_default, write_section) in SECTIONS {
+            if !has_statistics && !HANDSHAKE_SECTIONS.contains(&title) {
+                continue;
+            }
             let is_selected_by = |name: &&[u8]| match &*parse_keyword(name) {
                 "all" | "everything" => true,
                 "default" => is_default,

@@ -1,14 +1,24 @@
 //! Keeps commands without keys, which no slot's fence stops, from using outdated users or functions.
 
+use std::os::fd::BorrowedFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use rustix::io::ioctl_fionread;
 use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, ServerCommand};
 
 use super::make_coded_error;
+use crate::map_reload::find_fallback_redirect;
+use crate::replication::read_time;
 use crate::session::SessionState;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// Leaves a client time to find the new owners within the 10 s of a takeover.
+const LONG_OUTAGE: Duration = Duration::from_secs(5);
+/// A client that sends nothing for this long after a request is taken to await each reply.
+const IDLE_TIME: Duration = Duration::from_millis(800);
+/// GLIDE's requests time out after 250 ms.
+const GLIDE_IDLE_TIME: Duration = Duration::from_millis(100);
 
 /// Whether a command waits for `Node::confirm_metadata`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,7 +30,7 @@ enum Confirmation {
 }
 
 impl Confirmation {
-    fn from_command(spec: &CommandSpec) -> Self {
+    fn from_command(spec: &CommandSpec, session: &SessionState) -> Self {
         use ServerCommand::*;
         let Handler::Server(command) = spec.handler else { return Self::Skipped };
         match command {
@@ -38,27 +48,37 @@ impl Confirmation {
             }
             // It reads former slots from storage, without a lease.
             Scan => Self::Required,
-            // The others use the connection, the slot map or statistics, or else a slot's lease or the
-            // controllers confirm them.
+            // Clients send INFO when they connect, so without a confirmation it only omits statistics.
+            Info if session.needs_confirmed_statistics() => Self::Attempted,
+            ClusterSlotStats | FunctionStats | LatencyDoctor | LatencyGraph | LatencyHistogram
+            | LatencyHistory | LatencyLatest | MemoryDoctor | MemoryStats | PubsubNumPat
+            | PubsubNumSub | PubsubShardNumSub | SlowlogLen
+                if session.needs_confirmed_statistics() =>
+            {
+                Self::Required
+            }
+            // The others use the connection or the slot map, or else a slot's lease or the controllers
+            // confirm them.
             _ => Self::Skipped,
         }
     }
 }
 
 impl SessionState {
+    /// Statistics that need no credentials stay available in an outage.
+    pub(super) fn needs_confirmed_statistics(&self) -> bool {
+        !(self.user.accepts_any_password
+            && self.user.name == self.metadata.users.get_default().name)
+    }
+
     /// Call before the permissions of `commands`, of which none has a slot, are checked for the last time.
     pub async fn admit_keyless_commands(
         &mut self,
         commands: impl IntoIterator<Item = &CommandSpec>,
     ) -> CommandResult {
         let (node, arrival) = (self.node, self.earlier_arrival);
-        let (mut confirmation, mut may_write) = (Confirmation::Skipped, false);
-        for (index, spec) in commands.into_iter().enumerate() {
-            use ServerCommand::{Eval, EvalSha, Fcall};
-            confirmation = confirmation.max(Confirmation::from_command(spec));
-            may_write |=
-                index > 0 || matches!(spec.handler, Handler::Server(Eval | EvalSha | Fcall));
-        }
+        let confirmations = commands.into_iter().map(|spec| Confirmation::from_command(spec, self));
+        let confirmation = confirmations.max().unwrap_or(Confirmation::Skipped);
         let input_bytes = self.client.activity.input_bytes.get();
         match confirmation {
             Confirmation::Skipped if !node.may_have_stale_metadata(arrival.monotonic) => {
@@ -72,12 +92,12 @@ impl SessionState {
                 return Ok(());
             }
             Confirmation::Attempted => _ = Box::pin(self.confirm_metadata()).await,
-            Confirmation::Required => Box::pin(self.require_confirmation(may_write)).await?,
+            Confirmation::Required => Box::pin(self.require_confirmation()).await?,
         }
         // As without a wait, CLIENT LIST counts the running request in `qbuf`.
         self.client.activity.input_bytes.set(input_bytes);
         self.refresh_metadata();
-        self.check_connected_after_delay().map_err(|_| self.make_unconfirmed_error(may_write))
+        self.check_connected_after_delay().map_err(|_| make_unconfirmed_error("ERR"))
     }
 
     async fn confirm_metadata(&self) -> bool {
@@ -87,25 +107,68 @@ impl SessionState {
         is_confirmed
     }
 
-    async fn require_confirmation(&self, may_write: bool) -> CommandResult {
+    async fn require_confirmation(&mut self) -> CommandResult {
         while !self.confirm_metadata().await {
-            if self.node.is_confirmation_overdue() || self.client.is_close_requested() {
-                return Err(self.make_unconfirmed_error(may_write));
+            if self.client.is_close_requested() {
+                return Err(make_unconfirmed_error("ERR"));
+            }
+            if self.node.is_confirmation_overdue() {
+                let error =
+                    self.find_retryable_error().await.ok_or(make_unconfirmed_error("ERR"))?;
+                // If the command may write, this refuses the rest of its pipeline.
+                self.record_operation_error(&CommandError::TryAgain(error.to_string().into()));
+                return Err(error);
             }
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
         Ok(())
     }
 
-    /// CLUSTERDOWN makes a client reload its map, but some would repeat a message after their later ones.
-    /// Any client would repeat a write after later ones, since no slot's refusal stops those.
-    fn make_unconfirmed_error(&self, may_write: bool) -> CommandError {
-        let retries_out_of_order = match self.client.details.lock().get_library() {
+    /// An error that makes the client reload its map and repeat the command, unless the retry could
+    /// follow the client's later commands.
+    async fn find_retryable_error(&self) -> Option<CommandError> {
+        let (idle_time, needs_redirect) = match self.client.details.lock().get_library() {
+            // These leave a node that has closed its connections.
+            library if library == "ioredis" || self.is_fred => return None,
             // Early versions of ioredis 5 send no name.
-            "" | "ioredis" | "redis-rs" => true,
-            library => library.starts_with("Glide") || self.is_fred,
+            "" => (IDLE_TIME, false),
+            "redis-rs" => (IDLE_TIME, true),
+            library if library.starts_with("Glide") => (GLIDE_IDLE_TIME, true),
+            _ => return Some(make_unconfirmed_error("CLUSTERDOWN")),
         };
-        let code = if may_write || retries_out_of_order { "ERR" } else { "CLUSTERDOWN" };
-        make_coded_error(format!("{code} This node cannot confirm its users and functions"))
+        let node = self.node;
+        // Part of a pipeline that arrived before the outage may have executed, and would be repeated.
+        if node.get_unconfirmed_duration(self.earlier_arrival.monotonic) < LONG_OUTAGE
+            || !node.has_peer_with_slots()
+            || !self.is_client_awaiting_reply(idle_time).await
+        {
+            return None;
+        }
+        if !needs_redirect {
+            return Some(make_unconfirmed_error("CLUSTERDOWN"));
+        }
+        let ranges = node.controller.get_topology().get_advertised_ranges();
+        let (range, _) = ranges.iter().find(|&&(_, id)| id == node.ownership.node_id)?;
+        find_fallback_redirect(node, range.first).map(make_coded_error)
     }
+
+    /// Whether no request follows the current one for `idle_time`.
+    async fn is_client_awaiting_reply(&self, idle_time: Duration) -> bool {
+        // `input_bytes` includes the current request until its operation is first suspended.
+        tokio::task::yield_now().await;
+        let descriptor @ 0.. = self.client.endpoints.file_descriptor else { return false };
+        // SAFETY: a connection keeps its socket open until `Session::close` has awaited the operation.
+        let socket = unsafe { BorrowedFd::borrow_raw(descriptor) };
+        let is_idle =
+            || self.client.activity.input_bytes.get() == 0 && ioctl_fionread(socket) == Ok(0);
+        let deadline = read_time() + idle_time;
+        while is_idle() && read_time() < deadline {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+        is_idle()
+    }
+}
+
+fn make_unconfirmed_error(code: &str) -> CommandError {
+    make_coded_error(format!("{code} This node cannot confirm its users and functions"))
 }

@@ -83,9 +83,13 @@ impl Node {
     /// Whether commands should stop waiting. A node without leases closes its connections soon after,
     /// and clients would repeat unanswered messages out of order.
     pub fn is_confirmation_overdue(&self) -> bool {
+        self.get_unconfirmed_duration(read_time()) > MAX_SILENCE_TIMEOUT
+    }
+
+    pub fn get_unconfirmed_duration(&self, now: Time) -> Duration {
         let query_time = *self.metadata_confirmation.query_time.borrow();
         let renewal_time = self.ownership.replicator.get_latest_renewal_time();
-        read_time() > query_time.max(renewal_time) + MAX_SILENCE_TIMEOUT
+        now.duration_since(query_time.max(renewal_time))
     }
 
     /// Call before a new connection's session starts. The user `default` may have got a password.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use tercet_bench::testbed::{TercetCluster, TercetConfig, Testbed};
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, Value, wait_until};
 
-use crate::stale_map::{parse_fault, start_testbed};
+use crate::stale_map::{connect_to_isolated_owner, parse_fault, start_testbed};
 use crate::support::{Client, start_single_node};
 
 #[test]
@@ -207,7 +207,7 @@ fn login_that_a_deposed_node_could_not_confirm_is_restricted_and_then_closed() {
     other_nodes.retain(|&index| index != deposed_node);
     let [mut administrator, mut client] = [other_nodes[0], deposed_node]
         .map(|index| Client::connect(&testbed.cluster.node(index).address));
-    client.assert_replies("ACL SETUSER alice on >old allchannels +@all", "+OK");
+    client.assert_replies("ACL SETUSER alice on >old allkeys allchannels +@all", "+OK");
     testbed.inject_fault(fault.kind, &targets).unwrap();
     let cluster = &testbed.cluster;
     cluster.pause(deposed_node);
@@ -215,6 +215,11 @@ fn login_that_a_deposed_node_could_not_confirm_is_restricted_and_then_closed() {
     other_nodes.iter().for_each(|&index| cluster.pause(index));
     cluster.resume(deposed_node);
     let is_accepted = client.call("AUTH alice old").as_error().is_none();
+    let info = client.call_for_text("INFO everything");
+    assert!(info.contains("loading:0") && !info.contains("connected_clients"), "{info}");
+    for command in ["MEMORY STATS", "LATENCY HISTOGRAM", "PUBSUB NUMPAT", "SLOWLOG LEN"] {
+        client.assert_replies(&format!("{command}\nPING"), "-ERR This node cannot... | +PONG");
+    }
     client.assert_replies(
         "PUBLISH channel message\nMULTI\nPUBLISH channel message\nEXEC\nPING",
         "-ERR This node cannot... | +OK | +QUEUED | -ERR This node cannot... | +PONG",
@@ -222,14 +227,35 @@ fn login_that_a_deposed_node_could_not_confirm_is_restricted_and_then_closed() {
     // Only a retry that cannot reorder writes or messages is invited.
     let mut client = client.set_library("redis-py", "8.2.0");
     client.assert_replies(
-        "PUBLISH channel message\nEVAL return 0",
-        "-CLUSTERDOWN... | -ERR This node cannot...",
+        "PUBLISH channel message\nEVAL return 0\nSET a 1",
+        "-CLUSTERDOWN... | -CLUSTERDOWN... | -TRYAGAIN An earlier command...",
     );
     other_nodes.iter().for_each(|&index| cluster.resume(index));
     client.assert_closed();
     tercet_testkit::expect_known_failure(
         (!is_accepted).then_some(()).ok_or("AUTH accepted the old password".into()),
     );
+}
+
+#[test]
+fn client_without_keys_is_told_to_leave_a_partitioned_zone() {
+    let cluster = Cluster::start();
+    let address = cluster.node(cluster.find_owner("k")).address.clone();
+    let mut client = connect_to_isolated_owner(&cluster);
+    for (library, code) in [("", "CLUSTERDOWN"), ("redis-rs", "MOVED"), ("GlidePy", "MOVED")] {
+        assert!(client.0.call(["CLIENT", "SETINFO", "LIB-NAME", library]).is_ok());
+        for command in ["PUBLISH k message", "EVAL return 0"] {
+            client.wait_for_reply(command, code);
+            // The retry of the first command would follow the second.
+            client.send(&format!("{command}\n{command}"));
+            client.assert_received("-ERR This node cannot...");
+            assert!(client.receive().as_error().is_some());
+        }
+    }
+    let mut client = Client::connect(&address).set_library("redis-rs", "1");
+    let reply = client.call("PUBLISH k first\nPUBLISH k second");
+    let error = reply.as_error().filter(|error| error.starts_with("ERR This node cannot"));
+    tercet_testkit::expect_known_failure(error.map_or(Ok(()), |error| Err(error.into())));
 }
 
 #[test]

@@ -105,7 +105,7 @@ fn partition_during_a_handoff_invalidates_caches() {
 }
 
 /// Pauses the zones that do not have the owner of `k`.
-fn connect_to_isolated_owner(cluster: &Cluster) -> Client {
+pub fn connect_to_isolated_owner(cluster: &Cluster) -> Client {
     let owner = cluster.find_owner("k");
     let zones = ["a", "b", "c"].map(|zone| cluster.find_nodes_in_zone(zone));
     let other_zones = zones.iter().filter(|nodes| !nodes.contains(&owner));
