@@ -21,7 +21,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::metadata::UPDATE_TIMEOUT;
 use crate::metadata_encoding::{decode_prefix, encode_value};
 use crate::replication::read_clocks;
-use crate::script_sharing::send_script;
+use crate::script_sharing::{fetch_scripts, send_script};
 
 const KEY_PREFIX: &str = "compute/scripts/";
 /// The most scripts and bytes of each [`Retention`]. Redis 7.4 also keeps 500 scripts from EVAL.
@@ -184,6 +184,19 @@ impl ScriptStore {
             }
             drop(guard);
             tokio::task::consume_budget().await;
+        }
+    }
+
+    /// Fetches the scripts that only other nodes have, now and each time that this node has been down.
+    pub async fn fetch_missed_scripts(&self) {
+        let mut topologies = self.controller.watch_topology();
+        let is_up = |topology: &Arc<Topology>| {
+            topology.compute_nodes.get(&self.node_id).is_some_and(|node| !node.is_down)
+        };
+        while topologies.wait_for(is_up).await.is_ok() {
+            let topology = self.controller.get_topology();
+            let fetch = fetch_scripts(&self.network, &topology, self.node_id, &self.cache);
+            tokio::join!(fetch, async { _ = topologies.wait_for(|new| !is_up(new)).await });
         }
     }
 

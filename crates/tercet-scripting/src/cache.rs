@@ -113,6 +113,11 @@ impl ScriptCache {
             .is_some_and(|entry| !std::mem::replace(&mut entry.is_shared, true))
     }
 
+    pub fn list_shared_digests(&self) -> Vec<Digest> {
+        let scripts = &self.entries.read().scripts;
+        scripts.iter().filter(|(_, entry)| entry.is_shared).map(|(digest, _)| *digest).collect()
+    }
+
     fn insert_entry<'a>(
         &self,
         entries: &'a mut Entries,

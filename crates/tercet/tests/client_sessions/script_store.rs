@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, Value, wait_until};
+use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, Value, wait_until};
 
 use crate::support::{Client, start_single_node};
 
@@ -188,8 +188,12 @@ fn script_loaded_into_a_full_store_is_known_to_the_next_owner() {
     cluster.connect().call_until_success(["GET", "a"]);
     successor.assert_replies(&format!("EVALSHA {digest} 1 a"), "12");
 
-    // A node that starts later has only the controllers' scripts.
     cluster.restart(owner);
+    let address = &cluster.node(owner).address;
+    wait_until("the node listens", DEFAULT_TIMEOUT, || Connection::open(address).is_ok());
+    Client::connect(address).wait_for_reply(&format!("SCRIPT EXISTS {digest}"), "[1]");
+
+    // Only the nodes' memory has the script.
     let reply = restart_compute_nodes(&mut cluster).call(&format!("EVALSHA {digest} 0"));
     let error = reply.as_error().filter(|error| error.starts_with("NOSCRIPT"));
     let outcome = error.map_or(Ok(()), |error| Err(error.into()));
