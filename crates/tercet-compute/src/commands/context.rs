@@ -24,6 +24,11 @@ const MAX_FETCH_ROUNDS: usize = 3;
 /// How often a script or transaction starts over for large keys before it gets TRYAGAIN.
 const MAX_RESTART_COUNT: usize = 16;
 
+fn uses_one_key(command: &OwnedCommand) -> bool {
+    matches!(command.spec.handler, Handler::Data(_))
+        && command.spec.get_keys(&command.get_arguments()).count() == 1
+}
+
 /// Futures of rare paths are boxed, to keep them out of the size of every operation.
 pub(crate) struct ServerContext<'a> {
     pub node: &'static Node,
@@ -80,6 +85,12 @@ impl ServerContext<'_> {
                         missing_keys.add_key(key);
                     });
                 }
+            }
+            if !missing_keys.is_empty()
+                && self.node.ownership.residency.is_slot_thrashing(slot)
+                && !matches!(commands, [[command]] if uses_one_key(command))
+            {
+                missing_keys.remove_whole_keys();
             }
             if missing_keys.is_empty() {
                 break;

@@ -113,6 +113,8 @@ impl<'a> Host<'a> {
         const OTHER_SLOT: &str =
             "Script attempted to access keys that do not hash to the same slot";
         const OTHER_NODE: &str = "Script attempted to access a non local key in a cluster node";
+        const CROSS_SLOT_FLAGS: ScriptFlags =
+            ScriptFlags::NO_SHEBANG.union(ScriptFlags::ALLOW_CROSS_SLOT_KEYS);
         let node = self.session.node;
         self.session.check_permissions(spec, arguments, Origin::Script).map_err(|error| {
             format!("ACL failure in script: {}", error.to_string().trim_start_matches("NOPERM "))
@@ -123,6 +125,10 @@ impl<'a> Host<'a> {
             (None, _) => return Ok(()),
             (slot, locked_slot) if slot == locked_slot => {}
             (Some(slot), _) if node.find_redirect(slot).is_some() => return Err(OTHER_NODE.into()),
+            // Redis lets such a script use every slot of its node.
+            (Some(_), Some(_)) if self.script.flags.intersects(CROSS_SLOT_FLAGS) => {
+                return Err(CommandError::Internal(OTHER_SLOT.into()));
+            }
             (Some(_), Some(_)) => return Err(OTHER_SLOT.into()),
             (Some(slot), None) => {
                 let access = if self.script.is_read_only { Access::Read } else { Access::Modify };
@@ -236,9 +242,11 @@ impl ScriptHost for Host<'_> {
         self.execution.get_script_charge().reply_bytes = 0;
         if let Err(error) = self.admit_command(spec, arguments, reply) {
             self.session.worker.statistics.commands[spec.index].rejection_count.add(1);
-            // The client may send the script again, so nothing of it may remain. Redis has no
-            // DISKFULL, so the script or transaction does not expect to continue without the write.
-            if error.is_retryable() || matches!(error, CommandError::DiskFull { .. }) {
+            // The client may send the script again, so nothing of it may remain. Redis lacks the
+            // other errors, so the script or transaction does not expect to continue after them.
+            if error.is_retryable()
+                || matches!(error, CommandError::DiskFull { .. } | CommandError::Internal(_))
+            {
                 return Err(self.abort_script(error));
             }
             error.write_to(reply);

@@ -115,6 +115,10 @@ impl MissingKeys {
         self.0.is_empty()
     }
 
+    pub fn remove_whole_keys(&mut self) {
+        self.0.retain(|_, members| members.is_some());
+    }
+
     pub fn add_key(&mut self, key: &[u8]) {
         self.0.insert(key.to_vec(), None);
     }
@@ -246,31 +250,41 @@ impl Execution {
         let (residency, table, log) = (&node.ownership.residency, &mut owned.table, &owned.log);
         let (start, old_bytes) = (std::time::Instant::now(), table.memory_bytes());
         node.running_scripts.begin_fetch(slot);
+        let is_thrashing = residency.is_slot_thrashing(slot);
+        let check_memory = |table: &SlotTable| {
+            let added_bytes = table.memory_bytes().saturating_sub(old_bytes);
+            match FetchedMemory::is_permitted(added_bytes, &residency.memory) {
+                true => Ok(()),
+                false => {
+                    Err(CommandError::Coded("OOM the command's keys exceed --max-memory".into()))
+                }
+            }
+        };
         let fetch_keys = async {
-            if missing_keys.0.len() > 1 {
+            if missing_keys.0.len() > 1 || is_thrashing {
                 let keys = Vec::from_iter(missing_keys.0.keys().map(Vec::as_slice));
                 for keys in keys.chunks(MAX_CONCURRENT_FETCHES) {
                     // An ownership change needs the lock, and nothing can evict these keys.
                     if node.slots.is_change_pending(slot) {
                         return Err(CommandError::NotResident);
                     }
-                    let added_bytes = table.memory_bytes().saturating_sub(old_bytes);
-                    if !FetchedMemory::is_permitted(added_bytes, &residency.memory) {
-                        return Err(CommandError::Coded(
-                            "OOM the command's keys exceed --max-memory".into(),
-                        ));
-                    }
+                    check_memory(table)?;
                     let result = residency.fetch_small_keys_into(slot, table, keys).await;
                     result.or(Err(CommandError::NotResident))?;
                 }
             }
             for (key, members) in missing_keys.0 {
-                let result = residency.fetch_into(slot, table, &key, members.as_deref()).await;
-                if result.or(Err(CommandError::NotResident))? {
-                    continue;
+                // `fetch_into` would start a second load of a large key.
+                if !is_thrashing || members.is_some() {
+                    let result = residency.fetch_into(slot, table, &key, members.as_deref()).await;
+                    if result.or(Err(CommandError::NotResident))? {
+                        continue;
+                    }
                 }
-                // Starting over is cheaper than locking the slot while a large key loads.
-                if wait_until_undoable(table, log).await? {
+                if is_thrashing {
+                    check_memory(table)?;
+                } else if wait_until_undoable(table, log).await? {
+                    // Starting over is cheaper than locking the slot while a large key loads.
                     return Ok(Some(key));
                 }
                 residency.load_into(slot, table, &key).await.or(Err(CommandError::NotResident))?;

@@ -213,11 +213,14 @@ impl ResidencyManager {
             }
         };
         task.spawn_on(load, &self.loader_runtime);
-        let deadline = Instant::now() + SCRIPT_LOAD_TIMEOUT;
+        let (start_time, deadline) = (read_time(), Instant::now() + SCRIPT_LOAD_TIMEOUT);
         // An ownership change needs the lock that the script holds.
         while !self.slots.is_change_pending(slot) && Instant::now() < deadline {
             if let Ok(Some(result)) = timeout(SCRIPT_POLL_INTERVAL, task.join_next()).await {
+                let old_bytes = table.memory_bytes();
                 table.install_key(&ticket, result.expect("a panic aborts"));
+                let byte_count = table.memory_bytes().saturating_sub(old_bytes) as u64;
+                self.record_large_load(slot, ticket.key(), byte_count, start_time);
                 return Ok(());
             }
         }
@@ -301,6 +304,10 @@ impl ResidencyManager {
             Ok(FetchedKey::Large { estimated_bytes }) => {
                 fetch.set_progress(Progress::Large { estimated_bytes });
                 _ = self.demand_key(slot, ticket.key(), estimated_bytes).await;
+                let get_residency = |table: &mut SlotTable| table.get_residency(ticket.key());
+                if self.slots.with_table(slot, get_residency).await == Some(Residency::Resident) {
+                    self.record_large_load(slot, ticket.key(), estimated_bytes, fetch.start_time);
+                }
             }
             Err(error) => {
                 if !fetch.is_ticket_shared {

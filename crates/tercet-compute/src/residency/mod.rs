@@ -12,6 +12,7 @@ mod memory;
 mod metrics;
 mod range_reader;
 mod reader;
+mod reloads;
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,6 +47,7 @@ pub(crate) use self::memory::{MemoryBudget, read_resident_bytes};
 use self::metrics::Metrics;
 pub(crate) use self::range_reader::{NameRead, Retention};
 use self::reader::{ReadStream, StorageReader};
+use self::reloads::RecentLoads;
 use crate::config::ComputeConfig;
 use crate::event_loops::EventLoops;
 use crate::replication::{SlotLog, read_storage_time_ms, read_time};
@@ -76,6 +78,7 @@ pub struct ResidencyManager {
     demands: mpsc::UnboundedSender<KeyDemand>,
     /// The estimated size of the demanded keys that are loading or queued.
     pub(crate) demanded_bytes: AtomicU64,
+    recent_loads: RecentLoads,
     fragment_reads: Mutex<FragmentReads>,
     hash_read_permits: Semaphore,
     /// The owned slots whose first loading has not finished.
@@ -127,6 +130,7 @@ impl ResidencyManager {
             storage_nodes: watch::Sender::default(),
             demands,
             demanded_bytes: AtomicU64::new(0),
+            recent_loads: RecentLoads::default(),
             fragment_reads: Mutex::default(),
             hash_read_permits: Semaphore::new(MAX_HASH_READ_COUNT),
             loading_slots: RwLock::default(),

@@ -1,6 +1,6 @@
 //! EVAL, SCRIPT and FUNCTION on a cluster.
 
-use tercet_testkit::Cluster;
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, wait_until};
 
 use crate::support::{Client, configure_single_node, drain_owner, start_single_node};
 
@@ -150,4 +150,47 @@ fn member_cursor_survives_conversion_to_a_number() {
         cursor, count = tonumber(page[1]), count + #page[2] \
         until cursor == 0 or count > 2000 return count";
     Client::connect_to_first(&cluster).assert_replies(&format!("EVAL '{script}' 1 a"), "2000");
+}
+
+/// Redis would execute these scripts, so they do not expect an error after their first write.
+#[test]
+fn script_that_uses_a_second_slot_of_its_node_is_undone() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    client.assert_replies("SET a 0", "+OK");
+    for shebang in ["", "#!lua flags=allow-cross-slot-keys\n"] {
+        for function in ["call", "pcall"] {
+            let source =
+                format!("{shebang}redis.call('INCR', 'a') redis.{function}('SET', 'b', 1)");
+            let request = ["EVAL", &source, "1", "a"];
+            client.0.send(request).unwrap();
+            client.assert_received("-ERR Script attempted to access keys...");
+            client.assert_replies("GET a\nMULTI\nINCR a", "'0' | +OK | +QUEUED");
+            client.0.send(request).unwrap();
+            client.assert_received("+QUEUED");
+            client.assert_replies("EXEC\nGET a", "-ERR Script attempted to access keys... | '0'");
+        }
+    }
+}
+
+#[test]
+fn large_keys_of_a_script_or_transaction_may_together_exceed_the_memory_limit() {
+    let cluster = configure_single_node().env("TERCET_MAX_MEMORY", "40MB").start();
+    let mut client = Client::connect_to_first(&cluster);
+    for index in 1..=6 {
+        client.wait_for_reply(&format!("SETRANGE {{t}}{index} 17999999 x"), "18000000");
+        client.wait_for_reply(&format!("BITOP NOT {{t}}{index} {{t}}{index}"), "18000000");
+    }
+    let script = "'local sum = 0 for n = 1, 6 do \
+        sum = sum + redis.call(\"BITCOUNT\", \"{t}\" .. n, 0, 9999) end return sum'";
+    client.wait_for_reply(
+        &format!("EVAL {script} 6 {{t}}1 {{t}}2 {{t}}3 {{t}}4 {{t}}5 {{t}}6"),
+        "480000",
+    );
+    client.wait_for_reply(&format!("EVAL {script} 1 t"), "480000");
+    wait_until("the transaction executes", DEFAULT_TIMEOUT, || {
+        let commands = String::from_iter((1..=6).map(|index| format!("BITCOUNT {{t}}{index}\n")));
+        client.send(&format!("MULTI\n{commands}EXEC"));
+        [(); 8].map(|()| client.receive())[7].as_array().is_some()
+    });
 }
