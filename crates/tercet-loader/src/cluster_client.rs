@@ -168,21 +168,14 @@ impl ClusterClient {
         }
     }
 
-    /// Returns `result`, the outcome of using `connection`. After a success, which must leave no
-    /// outstanding request or watch, the connection is reused. A failure also closes the node's idle
-    /// connections, each of which would otherwise cost a retry if the node has restarted.
-    pub fn release_connection<T>(
-        &self,
-        address: String,
-        connection: Connection,
-        result: Result<T>,
-    ) -> Result<T> {
+    /// A reusable connection has no outstanding request or watch. Any other also closes the node's
+    /// idle connections, each of which would otherwise cost a retry if the node has restarted.
+    pub fn release_connection(&self, address: String, connection: Connection, is_reusable: bool) {
         let mut idle_connections = self.idle_connections.lock();
-        match result {
-            Ok(_) => idle_connections.entry(address).or_default().push(connection),
-            Err(_) => _ = idle_connections.remove(&address),
+        match is_reusable {
+            true => idle_connections.entry(address).or_default().push(connection),
+            false => _ = idle_connections.remove(&address),
         }
-        result
     }
 
     /// Returns a transient error once `address` no longer owns `slot`. This ends a wait for a paused
@@ -229,8 +222,11 @@ impl ClusterClient {
                     result = connection.exchange(&requests, reply_count) => result.map_err(Into::into),
                     error = self.wait_for_owner_change(slot, &address) => Err(error),
                 };
-                let node_replies = self.release_connection(address, connection, result)?;
-                anyhow::Ok((indexes, node_replies.into_iter()))
+                // A refusal can come from another node, to which `address` led for a moment.
+                let is_reusable =
+                    result.as_ref().is_ok_and(|replies| check_transient_errors(replies).is_ok());
+                self.release_connection(address, connection, is_reusable);
+                anyhow::Ok((indexes, result?.into_iter()))
             });
         }
         let mut result = Ok(());

@@ -149,7 +149,8 @@ impl Transaction {
                     result = self.try_commit(&mut connection) => result,
                     error = client.wait_for_owner_change(slot, &address) => Err(error),
                 };
-                client.release_connection(address, connection, result)
+                client.release_connection(address, connection, result.is_ok());
+                result
             };
             match attempt.await {
                 Ok(outcome) => return Ok(outcome),

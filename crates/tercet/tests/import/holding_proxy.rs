@@ -16,6 +16,9 @@ const LAST_REPLY: &str = "the held requests have ended";
 #[derive(Clone)]
 struct Trigger {
     patterns: Arc<Mutex<Vec<String>>>,
+    /// See [`HoldingProxy::misroute_connection`].
+    misrouting_pattern: Arc<Mutex<Option<String>>>,
+    node_addresses: Vec<String>,
     sender: Sender<HeldConnection>,
 }
 
@@ -42,8 +45,17 @@ fn read_chunk(mut stream: &TcpStream) -> Option<Vec<u8>> {
     Some(buffer[..length].to_vec())
 }
 
+fn connect_to_node(client: &TcpStream, address: &str, trigger: &Trigger) -> io::Result<TcpStream> {
+    let mut buffer = [0; 256];
+    let length = client.peek(&mut buffer)?;
+    let is_match = |pattern: &mut String| contains_text(&buffer[..length], pattern);
+    let is_misrouted = trigger.misrouting_pattern.lock().unwrap().take_if(is_match).is_some();
+    let mut addresses = trigger.node_addresses.iter();
+    TcpStream::connect(addresses.find(|other| (*other != address) == is_misrouted).unwrap())
+}
+
 fn forward_connection(client: TcpStream, address: &str, trigger: &Trigger) -> io::Result<()> {
-    let mut server = TcpStream::connect(address)?;
+    let mut server = connect_to_node(&client, address, trigger)?;
     [&client, &server].into_iter().try_for_each(|stream| stream.set_nodelay(true))?;
     let (reader, mut writer) = (server.try_clone()?, client.try_clone()?);
     let (reply_sender, replies) = mpsc::channel();
@@ -72,7 +84,12 @@ impl HoldingProxy {
     /// Restarts each compute node with a proxy's address as its own.
     pub fn start(cluster: &mut Cluster) -> Self {
         let (sender, receiver) = mpsc::channel();
-        let trigger = Trigger { patterns: Arc::default(), sender };
+        let trigger = Trigger {
+            patterns: Arc::default(),
+            misrouting_pattern: Arc::default(),
+            node_addresses: cluster.get_addresses(Role::Compute),
+            sender,
+        };
         for index in cluster.find_nodes(Role::Compute) {
             let proxy_address = format!("127.0.0.1:{}", cluster.allocate_port());
             let listener = TcpListener::bind(&proxy_address).unwrap();
@@ -100,6 +117,15 @@ impl HoldingProxy {
     /// Holds the next request that contains `pattern`, and all that follow it on its connection.
     pub fn hold_request(&self, pattern: &str) {
         self.trigger.patterns.lock().unwrap().push(pattern.to_owned());
+    }
+
+    /// Sends the next connection that starts with `pattern` to another node, as a stale name would.
+    pub fn misroute_connection(&self, pattern: &str) {
+        *self.trigger.misrouting_pattern.lock().unwrap() = Some(pattern.to_owned());
+    }
+
+    pub fn is_misrouting_pending(&self) -> bool {
+        self.trigger.misrouting_pattern.lock().unwrap().is_some()
     }
 
     pub fn wait_for_held_connection(&self) -> HeldConnection {

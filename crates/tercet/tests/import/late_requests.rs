@@ -7,6 +7,7 @@ use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, Value, wait_until}
 
 use crate::data_set::call_all;
 use crate::holding_proxy::HoldingProxy;
+use crate::standalone_source::start_server;
 use crate::support::{Migration, save_snapshot, start_source};
 
 /// Enough that a key is written in parts.
@@ -129,4 +130,15 @@ fn abandoned_request_neither_stops_the_clock_nor_replaces_a_library() {
     wait_until("the key expires", DEFAULT_TIMEOUT, || {
         client.call_until_success(["GET", "key"]) == Value::Null
     });
+}
+
+#[test]
+fn import_leaves_a_connection_that_reached_another_node() {
+    let (mut cluster, server) = (Cluster::builder().compute_nodes(2).start(), start_server());
+    let proxy = HoldingProxy::start(&mut cluster);
+    server.connect().call(["SET", "key", "value"]);
+    proxy.misroute_connection("EXISTS");
+    cluster.run_command(&["import", "--rdb", &save_snapshot(&server)]);
+    assert!(!proxy.is_misrouting_pending());
+    assert_eq!(cluster.connect().call_until_success(["GET", "key"]), "value".into());
 }
