@@ -23,7 +23,7 @@ use crate::session::{POLL_INTERVAL, Session, Sink, run_with_progress};
 use crate::source::follower::{Follower, Progress};
 use crate::source::replication::Position;
 use crate::source::topology::{Info, Shard};
-use crate::uncertain_keys::{Versions, fetch_versions};
+use crate::uncertain_keys::{Versions, fetch_versions, find_equal_hashes};
 use crate::{ImportArgs, print_line};
 
 /// A cut-over is refused unless the source has taken no write for this long.
@@ -241,10 +241,16 @@ impl Migration {
     async fn copy_keys(&self, shard: &Shard, keys: &[Vec<u8>], quiet_start: Instant) -> Result<()> {
         let mut keys: Vec<_> =
             keys.iter().filter(|key| shard.slots.contains(hash_slot(key))).cloned().collect();
+        // A slot's keys then share a transaction.
+        keys.sort_by_cached_key(|key| hash_slot(key));
         while !keys.is_empty() {
-            let (versions, sink) = (fetch_versions(shard, &mut keys).await?, self.sink.clone());
+            let (mut versions, sink) = (fetch_versions(shard, &mut keys).await?, self.sink.clone());
             // A write that a value already includes must not be replayed after it.
             self.check_quiet(quiet_start).await?;
+            for key in find_equal_hashes(&sink.client, &versions).await? {
+                versions.remove(&key);
+                sink.uncertain_keys.finish_fetch(&key);
+            }
             tokio::task::spawn_blocking(move || queue_versions(&versions, &sink)).await?;
         }
         Ok(())

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use parking_lot::{Mutex, MutexGuard};
 use tercet_commands::{KeyFlags, resolve_command};
-use tercet_loader::{BATCH_BYTES, UnconfirmedKeys, check_transient_errors};
+use tercet_loader::{BATCH_BYTES, ClusterClient, UnconfirmedKeys, check_transient_errors};
+use tercet_rdb::{HashField, RdbValue};
 
 use crate::expiring_hashes::ExpiringHashes;
 use crate::source::commands::SourceState;
@@ -163,6 +164,39 @@ pub async fn fetch_versions(shard: &Shard, keys: &mut Vec<Vec<u8>>) -> Result<Ve
             Ok(versions)
         })
         .await
+}
+
+/// Returns the small hashes among `versions` that Tercet already has. Most uncertain keys are such,
+/// and one pipeline of reads is much faster than a transaction for each.
+pub async fn find_equal_hashes(
+    client: &ClusterClient,
+    versions: &Versions,
+) -> Result<Vec<Vec<u8>>> {
+    /// Bounds the replies to the reads of one fetch.
+    const MAX_HASH_BYTES: usize = 16 << 10;
+    fn sort_fields<'a>(fields: &'a [HashField<'a>]) -> Vec<&'a HashField<'a>> {
+        let mut fields = Vec::from_iter(fields);
+        fields.sort_unstable_by_key(|&field| &field.name);
+        fields
+    }
+    let hashes = Vec::from_iter(versions.iter().filter_map(|(key, version)| {
+        let Some((RdbValue::Hash(fields), deadline_ms)) = version else { return None };
+        let size_bytes: usize =
+            fields.iter().map(|field| field.name.len() + field.value.len()).sum();
+        (size_bytes <= MAX_HASH_BYTES).then_some((key, fields, *deadline_ms))
+    }));
+    let queries = Vec::from_iter(hashes.iter().map(|(key, ..)| build_version_query(key)));
+    let (replies, mut equal_keys) = (client.execute_pipelines(&queries).await?, Vec::new());
+    for ((key, fields, deadline_ms), replies) in hashes.into_iter().zip(replies) {
+        if let Ok(Some((RdbValue::Hash(tercet_fields), tercet_deadline_ms))) =
+            parse_version(&replies)
+            && tercet_deadline_ms == deadline_ms
+            && sort_fields(&tercet_fields) == sort_fields(fields)
+        {
+            equal_keys.push(key.clone());
+        }
+    }
+    Ok(equal_keys)
 }
 
 #[cfg(test)]

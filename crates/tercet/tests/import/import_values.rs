@@ -71,6 +71,25 @@ fn hash_of_the_snapshot_is_renamed_after_hdel_skips_its_last_field() {
 }
 
 #[test]
+fn cut_over_rewrites_only_the_uncertain_hashes_that_differ() {
+    let (mut cluster, mut client, server, mut source) =
+        start_both_sides(&["--enable-debug-command", "yes"]);
+    let importer = Migration::start_import(&mut cluster, &[&server.address()]);
+    call_all(&mut source, &["DEBUG SET-ACTIVE-EXPIRE 0", "HSET different old 1 live 1"]);
+    call_all(&mut source, &["HSET equal old 1 live 1", "HPEXPIRE different 50 FIELDS 1 old"]);
+    wait_for_reply(&mut source, "HGET different old", Value::Null);
+    let commands =
+        ["equal", "different"].map(|key| format!("HEXPIRE {key} 9000 FIELDS 2 old live"));
+    call_all(&mut source, &[&commands[0], &commands[1]]);
+    assert!(importer.cut_over().contains("Copying 2 keys again"));
+    let reads =
+        ["HPEXPIRETIME equal FIELDS 2 old live", "HPEXPIRETIME different FIELDS 2 old live"];
+    assert_eq!(call_all(&mut client, &reads), call_all(&mut source, &reads));
+    let statistics = client.call_until_success(["INFO", "commandstats"]);
+    assert!(statistics.as_str().unwrap().contains("cmdstat_restore:calls=1,"), "{statistics:?}");
+}
+
+#[test]
 fn commands_that_together_exceed_the_record_limit_are_imported() {
     let (mut cluster, mut client, server, mut source) = start_both_sides(&[]);
     call_all(&mut source, &["SETRANGE {a}bitmap 8000000 x"]);
