@@ -19,7 +19,7 @@ its log reaches it: `witness_reads_its_own_log_once_the_gap_before_it_is_closed`
 records from the witness log, and the witness does not copy them back. The model has both rules. Test: `takeover_does_not_wait_for_the_copy_after_the_partner_of_a_witness_fails`. It now limits the
 peer's link, because on loopback the witness closed its gap before the partner was recorded as down. With a gap of 300 MB, a witness log of 30 MB and links of 10 MB/s, a takeover took 4.3 s instead of 24.9 (one run each).
 
-**False alert.** Fault runs logged a missing WAL file in a catch-up, which counts as a disk error. By reading, the witness log was removed while its node read it. That is now no error. No test shows the race.
+**False alert.** Fault runs logged a missing WAL file in a catch-up, which counts as a disk error. By reading, the witness log was removed while its node read it. That is now no error. Test: `missing_witness_log_is_a_read_error_only_with_an_obligation`.
 
 **Not fixed.** A commit needs one replica with the whole log, so writes wait for the shorter of the two copies. Without one, no replica could supply a new owner's keys either.
 

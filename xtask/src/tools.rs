@@ -154,3 +154,31 @@ fn prepend_to_path(shell: &Shell, directory: PathBuf) -> anyhow::Result<()> {
     shell.set_var("PATH", path);
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The real module aborts the interpreter's finalization only if one of its threads is late.
+    const RATTLER_STUB: &str = "
+import atexit, os, types
+atexit.register(os._exit, 134)
+VirtualPackage = types.SimpleNamespace(detect=list)
+async def solve(channels, specifications, **options): assert specifications == ['present']
+async def install(*arguments, **options): pass
+";
+
+    #[test]
+    fn installer_skips_the_finalization_and_reports_failures() -> anyhow::Result<()> {
+        let shell = Shell::new()?;
+        let directory = shell.create_temp_dir()?;
+        shell.write_file(directory.path().join("rattler.py"), RATTLER_STUB)?;
+        shell.set_var("PYTHONPATH", directory.path());
+        for package in ["present", "absent"] {
+            let installer = cmd!(shell, "python3 install_conda_package.py {package} unused");
+            let output = installer.ignore_status().output()?;
+            assert_eq!(output.status.success(), package == "present", "{output:?}");
+        }
+        Ok(())
+    }
+}

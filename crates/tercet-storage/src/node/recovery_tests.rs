@@ -3,7 +3,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tercet_cluster::{ClusterId, Owner, Placement, Topology};
 use tercet_engine::fs::FileSystem;
-use tercet_log::durable::{LogWrite, WitnessWrite};
+use tercet_log::durable::{LogWrite, Obligation, WitnessWrite};
 use tercet_log::{Epoch, Incarnation, Record, RecordHeader, RecordKind};
 use tercet_simdisk::{SimulatedDisk, SimulatedFileSystem};
 
@@ -71,10 +71,7 @@ fn copy_from_before_the_detection_of_a_rollback_is_not_current() {
     assert!(!boot_disk(&disk, &options).marks.is_disk_current());
 }
 
-#[test]
-fn disk_without_its_witness_log_is_not_current() {
-    let (disk, options) = (SimulatedDisk::new(0), build_options());
-    let mut recovered = boot_disk(&disk, &options);
+fn append_witnessed_record(recovered: &mut RecoveredDisk<SimulatedFileSystem>) {
     let header = RecordHeader {
         slot: 0,
         epoch: Epoch(1),
@@ -84,6 +81,13 @@ fn disk_without_its_witness_log_is_not_current() {
     };
     let write = WitnessWrite::Append(Record::new(header, &[]));
     recovered.writer.get_witness_log().write(&[write]).unwrap();
+}
+
+#[test]
+fn disk_without_its_witness_log_is_not_current() {
+    let (disk, options) = (SimulatedDisk::new(0), build_options());
+    let mut recovered = boot_disk(&disk, &options);
+    append_witnessed_record(&mut recovered);
     let (node, mut writer) =
         StorageNode::start(recovered, NodeId(1), &Topology::default(), Time(0));
     writer.write_batch(&node).unwrap();
@@ -93,6 +97,37 @@ fn disk_without_its_witness_log_is_not_current() {
     disk.mount().remove("witness-wal-000000000000").unwrap();
     for _ in 0..2 {
         assert!(!boot_disk(&disk, &options).marks.is_disk_current());
+    }
+}
+
+#[test]
+fn missing_witness_log_is_a_read_error_only_with_an_obligation() {
+    for has_obligation in [false, true] {
+        let disk = SimulatedDisk::new(0);
+        let mut recovered = boot_disk(&disk, &build_options());
+        if has_obligation {
+            let fence = LogWrite::Fence { slot: 0, epoch: Epoch(1), incarnation: Incarnation(1) };
+            recovered.writer.write(&[fence]).unwrap();
+            let obligation = WitnessWrite::Obligation(
+                0,
+                Obligation {
+                    partners: vec![NodeId(2)],
+                    first_lsn: 2,
+                    last_lsn: 2,
+                    history: Default::default(),
+                },
+            );
+            recovered.writer.get_witness_log().write(&[obligation]).unwrap();
+            append_witnessed_record(&mut recovered);
+            disk.kill_process();
+            recovered = boot_disk(&disk, &build_options());
+            disk.mount().remove("witness-wal-000000000000").unwrap();
+        }
+        let node = start_member(recovered);
+        // The state in the middle of the log's removal, which starts with the first segment.
+        disk.mount().create("witness-wal-000000000001").unwrap();
+        let result = CopyReceiver::new(1).read_witness_log(&node, &mut |_| {});
+        assert_eq!(result.is_err(), has_obligation, "{result:?}");
     }
 }
 
