@@ -16,5 +16,7 @@ spec:
           env:
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
             - {name: TERCET_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['zone']"}}}
+            # Leaves room for the peak that docs/limits.md states. Change it together with the limit.
+            - {name: TERCET_MAX_MEMORY, value: 9GB}
           # No CPU limit: throttling stalls the event loops.
           resources: {requests: {cpu: "4", memory: 16Gi}, limits: {memory: 16Gi}}
