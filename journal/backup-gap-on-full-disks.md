@@ -1,7 +1,10 @@
-# Full disks leave a gap in a continuous backup (open)
+# Full disks left a gap in a continuous backup
 
 - **Found by:** independent testing of the operator's tools (model-run).
-- **How it shows:** when all three disks fill at about 25 MB/s, spans of 4 to 9 s cannot be restored. The gaps are logged and listed, and later times restore. One run at under 10 MB/s had none.
-- **Cause:** a full node releases its retained WAL at once, including the records since the last upload.
-- **Not fixed:** a storage node does not know the backup's position, and keeping the WAL would take the space with which compaction frees a full disk. No fix was tried.
-- **Test:** `full_disks_leave_no_gap` may fail.
+- **How it showed:** when all three disks filled at about 25 MB/s, spans of 4 to 9 s could not be restored.
+- **Cause:** a full node released its retained WAL at once, including the records since the last upload.
+- **Fix:** a storage node notes its WAL position at each of the backup's reports, which it gets with the topology. A full disk keeps the WAL since the third last.
+  It releases that too once half of its reserve is used, since deletes need the rest.
+- **Rejected:** a fixed delay, which is too short for a slow backup and needless without one.
+- **Tests:** `full_disks_leave_no_gap`, `disks_full_of_record_files_leave_no_gap`, `full_disk_keeps_unarchived_wal_until_a_timeout_or_exhaustion`.
+- **Cost:** where that part of the WAL alone would end `DISKFULL`, writes resume up to 30 s later, or 90 s after the backup command has stopped.

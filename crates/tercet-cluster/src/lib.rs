@@ -4,6 +4,7 @@
 
 #![forbid(unsafe_code)]
 
+mod backup_reports;
 mod change_times;
 mod command;
 mod delta;
@@ -17,6 +18,7 @@ mod state;
 pub mod status;
 mod topology;
 
+pub use backup_reports::BackupReports;
 pub use change_times::ChangeTimes;
 pub use command::*;
 pub use delta::TopologyDelta;

@@ -50,6 +50,8 @@ pub(crate) struct Shared<F: FileSystem> {
     /// Every record that left a memtable is before this WAL position.
     pub flushed_position: SharedU64,
     pub min_retained_wal_bytes: SharedU64,
+    /// See [`Engine::set_unarchived_position`]. `u64::MAX` stands for `None`.
+    pub unarchived_position: SharedU64,
     /// See [`Engine::set_memtable_factor`].
     pub memtable_factor: SharedU64,
     /// The highest `memtable_factor` since the end of the last flush.
@@ -93,13 +95,16 @@ impl<F: FileSystem> Shared<F> {
 
     /// Retention follows the data size, because a snapshot is cheaper than a much longer log.
     pub fn get_retained_wal_bytes(&self) -> u64 {
-        if self.is_disk_full.load(Ordering::Relaxed) {
-            return 0;
-        }
-        (self.counters.live_bytes.get() / 8)
+        let retained_bytes = (self.counters.live_bytes.get() / 8)
             .max(self.config.max_unflushed_wal_bytes)
             .max(self.min_retained_wal_bytes.get())
-            .min(self.config.max_retained_wal_bytes)
+            .min(self.config.max_retained_wal_bytes);
+        if !self.is_disk_full.load(Ordering::Relaxed) {
+            return retained_bytes;
+        }
+        let position = self.unarchived_position.get();
+        let segment_bytes = self.wal.durable_position.get().saturating_sub(position);
+        retained_bytes.min(segment_bytes.max(self.record_files.count_bytes_from(position)))
     }
 
     /// The size of a background read or write. A WAL write can queue behind one, so it is small. But
@@ -149,6 +154,16 @@ impl<F: FileSystem> Engine<F> {
     /// Extends WAL retention, for example while a peer is down, up to `max_retained_wal_bytes`.
     pub fn set_min_retained_wal_bytes(&self, byte_count: u64) {
         self.shared.min_retained_wal_bytes.set(byte_count);
+    }
+
+    /// The WAL position after the last durable batch.
+    pub fn get_wal_position(&self) -> u64 {
+        self.shared.wal.durable_position.get()
+    }
+
+    /// The WAL from `position` on keeps its usual retention while the disk is full.
+    pub fn set_unarchived_position(&self, position: Option<u64>) {
+        self.shared.unarchived_position.set(position.unwrap_or(u64::MAX));
     }
 
     /// The slots in which a read, compaction or scrub found an unreadable block. Their log state

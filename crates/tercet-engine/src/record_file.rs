@@ -164,7 +164,13 @@ impl RecordFiles {
     }
 
     pub fn count_bytes(&self) -> u64 {
-        self.0.lock().iter().map(|(_, reference)| u64::from(reference.length)).sum()
+        self.count_bytes_from(0)
+    }
+
+    pub fn count_bytes_from(&self, start_position: u64) -> u64 {
+        let files = self.0.lock();
+        let later_files = files.iter().filter(|(position, _)| *position >= start_position);
+        later_files.map(|(_, reference)| u64::from(reference.length)).sum()
     }
 }
 

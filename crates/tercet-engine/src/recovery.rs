@@ -50,6 +50,7 @@ pub fn recover<F: FileSystem>(fs: Arc<F>, config: EngineConfig, salt: u64) -> Re
         applied_position: SharedU64::default(),
         flushed_position: SharedU64::default(),
         min_retained_wal_bytes: SharedU64::default(),
+        unarchived_position: SharedU64::new(u64::MAX),
         memtable_factor: SharedU64::new(1),
         peak_memtable_factor: SharedU64::new(1),
         wal_index: Default::default(),

@@ -64,8 +64,8 @@ impl<F: FileSystem> Engine<F> {
     }
 
     /// Checks whether only the reserved space is left, in which case the caller must accept only
-    /// fences and removals. Until a later call returns `false`, the engine retains no flushed WAL
-    /// and checkpoints every slot that changes.
+    /// fences and removals. Until a later call returns `false`, the engine retains only the
+    /// unarchived WAL, and checkpoints every slot that changes.
     pub fn is_disk_full(&self) -> Result<bool> {
         let is_full = self.measure_free_space()?.is_full;
         if self.shared.is_disk_full.swap(is_full, Ordering::Relaxed) != is_full {

@@ -39,30 +39,35 @@ impl Copier {
         is_snapshot: bool,
         mut sink: S,
     ) -> Result<(Slots, S::Output)> {
-        let start = Instant::now();
-        let read_error = match source
-            .start_read(&topology, self.node, self.create_operation(is_snapshot))
-            .await
-        {
-            Err(error) => Some(error),
-            Ok(mut stream) => loop {
-                let Some(item) = stream.receive_item().await.transpose() else { break None };
-                let is_snapshot_end = matches!(item, Ok(ReadItem::SnapshotEnd { .. }));
-                let result = item.and_then(|item| self.handle_item(item));
-                for (item, epoch) in self.items.drain(..) {
-                    sink.set_epoch(epoch);
-                    sink.add_item(item).await?;
-                }
-                if let Err(error) = result {
-                    break Some(error);
-                }
-                if is_snapshot_end
-                    && source.log_read_interval.is_some_and(|interval| start.elapsed() >= interval)
-                {
-                    break None;
-                }
-            },
-        };
+        let (start, mut has_response, mut is_pause_due) = (Instant::now(), false, false);
+        let read_error =
+            match source.start_read(&topology, self.node, self.create_operation(is_snapshot)).await
+            {
+                Err(error) => Some(error),
+                Ok(mut stream) => loop {
+                    // The wait for a response does not count until that response is used up. It can be
+                    // the preparation of a later, large slot, which a new request would repeat.
+                    if !stream.has_received_items() {
+                        is_pause_due = source
+                            .log_read_interval
+                            .is_some_and(|interval| start.elapsed() >= interval && has_response);
+                        has_response = true;
+                    }
+                    let Some(item) = stream.receive_item().await.transpose() else { break None };
+                    let is_snapshot_end = matches!(item, Ok(ReadItem::SnapshotEnd { .. }));
+                    let result = item.and_then(|item| self.handle_item(item));
+                    for (item, epoch) in self.items.drain(..) {
+                        sink.set_epoch(epoch);
+                        sink.add_item(item).await?;
+                    }
+                    if let Err(error) = result {
+                        break Some(error);
+                    }
+                    if is_snapshot_end && is_pause_due {
+                        break None;
+                    }
+                },
+            };
         if let Some(error) = read_error {
             tracing::warn!(node = %self.node, "cannot read from a storage node: {error:#}");
         }

@@ -61,8 +61,12 @@ pub struct ItemStream {
 }
 
 impl ItemStream {
+    pub fn has_received_items(&self) -> bool {
+        self.items.len() > 0
+    }
+
     pub async fn receive_item(&mut self) -> Result<Option<ReadItem>> {
-        while self.items.len() == 0 && !self.is_last {
+        while !self.has_received_items() && !self.is_last {
             let wait_until_down = async {
                 let is_down = |topology: &Arc<Topology>| {
                     topology.storage_nodes.get(&self.node).is_none_or(|node| node.is_down)

@@ -2,44 +2,35 @@
 //!
 //! A new replica can start from a snapshot, and then lacks the log before it.
 
-use std::time::Duration;
-
 use tercet_log::{NodeId, SlotRange, Time};
 
-use crate::Topology;
-use crate::status::BackupStatus;
+use crate::{BackupReports, Topology};
 
-/// The first report after a join can describe an upload from before it.
-const REQUIRED_REPORT_COUNT: u64 = 2;
-/// A working backup command reports at least once a minute.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(90);
-
-/// The replicas that have joined since the backup's position.
+/// The replicas that may have joined since the backup's position.
 #[derive(Default)]
 pub struct UnarchivedJoins {
-    /// Each with `report_count` at its switch.
-    joins: Vec<(SlotRange, NodeId, u64)>,
-    report_count: u64,
-    restorable_time_ms: Option<u64>,
-    report_deadline: Time,
+    /// Each with the number of reports since its switch.
+    joins: Vec<(SlotRange, NodeId, usize)>,
+    reports: BackupReports,
+    has_initial_joins: bool,
 }
 
 impl UnarchivedJoins {
     pub fn observe_backup(&mut self, topology: &Topology, now: Time) {
-        if let Some(status) = BackupStatus::read(topology).filter(|status| status.is_continuous)
-            && self.restorable_time_ms != Some(status.restorable_time_ms)
-        {
-            self.restorable_time_ms = Some(status.restorable_time_ms);
-            self.report_count += 1;
-            self.report_deadline = now + REPORT_TIMEOUT;
+        // The previous leader can have just switched any replica.
+        if !std::mem::replace(&mut self.has_initial_joins, true) {
+            topology.storage_nodes.keys().for_each(|&node| self.record_join(SlotRange::ALL, node));
+            self.reports.observe_topology(topology, now);
         }
-        self.joins.retain(|&(_, _, count)| {
-            now < self.report_deadline && self.report_count < count + REQUIRED_REPORT_COUNT
+        let has_new_report = self.reports.observe_topology(topology, now);
+        self.joins.retain_mut(|(_, _, report_count)| {
+            *report_count += usize::from(has_new_report);
+            self.reports.is_backup_running(now) && *report_count < BackupReports::REQUIRED_COUNT
         });
     }
 
     pub fn record_join(&mut self, range: SlotRange, node: NodeId) {
-        self.joins.push((range, node, self.report_count));
+        self.joins.push((range, node, 0));
     }
 
     pub fn contains_replica(&self, range: SlotRange, node: NodeId) -> bool {

@@ -192,15 +192,21 @@ fn drain_gives_way_to_drain_of_replica_that_cannot_vote() {
     assert_eq!([first, lagging].map(|node| cluster.count_slots(node)), [0, 0]);
 }
 
+fn report_backup(cluster: &mut MockCluster, is_continuous: bool) {
+    let key = BackupStatus::METADATA_KEY.to_owned();
+    let expected_revision = cluster.get_topology().metadata.get(&key).map(|entry| entry.revision);
+    let revision = expected_revision.unwrap_or(0) + 1;
+    let status = BackupStatus { is_continuous, restorable_time_ms: revision, ..Default::default() };
+    let value = Some(status.encode().into());
+    let command = ClientCommand::SwapMetadata { key, expected_revision, revision, value };
+    cluster.execute_command(command).unwrap();
+}
+
 #[test]
 fn third_drain_waits_for_a_silent_backup_only_until_its_timeout() {
     for is_continuous in [false, true] {
         let mut cluster = MockCluster::start(3, 6);
-        let status = BackupStatus { is_continuous, ..BackupStatus::default() };
-        let (key, value) = (BackupStatus::METADATA_KEY.to_owned(), Some(status.encode().into()));
-        let command =
-            ClientCommand::SwapMetadata { key, expected_revision: None, revision: 1, value };
-        cluster.execute_command(command).unwrap();
+        report_backup(&mut cluster, is_continuous);
         let nodes = cluster.get_placement(0).replicas;
         for node in nodes {
             cluster.set_draining(node, true).unwrap();
@@ -213,4 +219,23 @@ fn third_drain_waits_for_a_silent_backup_only_until_its_timeout() {
         cluster.run_for(15 * SECOND);
         assert_eq!(count_old_replicas(&cluster), 0);
     }
+}
+
+#[test]
+fn new_leader_keeps_the_last_old_replica_until_the_backup_has_passed() {
+    let mut cluster = MockCluster::start(3, 6);
+    report_backup(&mut cluster, true);
+    let nodes = cluster.get_placement(0).replicas;
+    for node in nodes {
+        cluster.set_draining(node, true).unwrap();
+    }
+    cluster.run_for(40 * SECOND);
+    cluster.replace_leader();
+    for _ in 0..3 {
+        cluster.run_for(20 * SECOND);
+        assert!(nodes.iter().any(|node| cluster.get_placement(0).replicas.contains(node)));
+        report_backup(&mut cluster, true);
+    }
+    cluster.run_for(15 * SECOND);
+    assert_eq!(nodes.map(|node| cluster.count_slots(node)), [0; 3]);
 }

@@ -39,11 +39,10 @@ impl<F: FileSystem> Engine<F> {
     /// A flush releases many segments at once. They are kept, since the next cycle needs as many,
     /// unless the disk is full.
     fn get_max_wal_bytes(&self) -> u64 {
-        if self.shared.is_disk_full.load(Ordering::Relaxed) {
-            return self.shared.wal.segment_bytes;
-        }
-        self.shared
-            .get_retained_wal_bytes()
-            .saturating_add(self.shared.get_scaled_config().max_unflushed_wal_bytes)
+        let spare_bytes = match self.shared.is_disk_full.load(Ordering::Relaxed) {
+            true => self.shared.wal.segment_bytes,
+            false => self.shared.get_scaled_config().max_unflushed_wal_bytes,
+        };
+        self.shared.get_retained_wal_bytes().saturating_add(spare_bytes)
     }
 }

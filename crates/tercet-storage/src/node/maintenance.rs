@@ -36,6 +36,7 @@ impl<F: FileSystem> StorageNode<F> {
     /// Checks disk space, schedules repairs and persists changed verdicts. The driver calls it
     /// once per report interval.
     pub fn run_maintenance(&self, now: Time) -> Result<()> {
+        self.unarchived_wal.lock().check_timeout(now);
         let disk_space = self.measure_disk_space()?;
         let corrupt_slots = self.engine.get_corrupt_slots();
         let mut replica = self.lock_replica();
@@ -98,7 +99,11 @@ impl<F: FileSystem> StorageNode<F> {
 
     /// Also informs the replica, and through it the owners.
     pub(super) fn measure_disk_space(&self) -> Result<DiskSpace> {
-        let (is_full, space) = (self.engine.is_disk_full()?, self.engine.measure_free_space()?);
+        let space = self.engine.measure_free_space()?;
+        // Deletes and takeovers need the rest of the reserve more than a backup does.
+        let unarchived_position = self.unarchived_wal.lock().get_start_position();
+        self.engine.set_unarchived_position(unarchived_position.filter(|_| !space.is_exhausted));
+        let is_full = self.engine.is_disk_full()?;
         let statistics = self.engine.get_statistics();
         let mut status = self.status.lock();
         status.disk_used_bytes = statistics.wal_bytes + statistics.run_bytes;
@@ -118,12 +123,52 @@ impl<F: FileSystem> StorageNode<F> {
 
 #[cfg(test)]
 mod tests {
-    use tercet_cluster::{ClusterId, Topology};
-    use tercet_log::NodeId;
+    use tercet_cluster::status::BackupStatus;
+    use tercet_cluster::{ClusterId, MetadataEntry, Topology};
+    use tercet_engine::EngineConfig;
+    use tercet_log::durable::LogWrite;
+    use tercet_log::{Epoch, Incarnation, NodeId};
     use tercet_simdisk::SimulatedDisk;
 
     use super::*;
     use crate::node::{NodeOptions, RecoveredDisk};
+
+    #[test]
+    fn full_disk_keeps_unarchived_wal_until_a_timeout_or_exhaustion() {
+        let status = BackupStatus { is_continuous: true, ..BackupStatus::default() };
+        let entry = MetadataEntry { revision: 1, value: status.encode().into() };
+        let mut topology = Topology::default();
+        topology.metadata.insert(BackupStatus::METADATA_KEY.to_owned(), entry.into());
+        let reserved_bytes = 64 << 20;
+        for (free_percent, elapsed_seconds, is_kept) in
+            [(90, 80, true), (90, 100, false), (40, 0, false)]
+        {
+            let max_disk_usage_bytes = reserved_bytes * free_percent / 100;
+            let engine = EngineConfig {
+                reserved_bytes,
+                max_disk_usage_bytes,
+                max_unflushed_wal_bytes: 1 << 20,
+                ..EngineConfig::minimal()
+            };
+            let (disk, wal_bytes) = (SimulatedDisk::new(0), 3 * engine.segment_bytes);
+            let options = NodeOptions { engine, ..NodeOptions::default() };
+            let mut recovered = RecoveredDisk::open(disk.mount(), options, 0).unwrap();
+            recovered.start_boot(ClusterId(1), None).unwrap();
+            for epoch in
+                (1..).map(Epoch).take_while(|_| recovered.engine.get_wal_position() < wal_bytes)
+            {
+                let fence = LogWrite::Fence { slot: 0, epoch, incarnation: Incarnation(1) };
+                recovered.writer.write(&[fence]).unwrap();
+            }
+            let (node, _) = StorageNode::start(recovered, NodeId(1), &topology, Time(0));
+            node.run_maintenance(Time(0) + Duration::from_secs(elapsed_seconds)).unwrap();
+            node.engine.request_flush();
+            while node.engine.run_flush_step(&mut |_| {}).unwrap() {}
+            while node.engine.run_wal_step().unwrap() {}
+            let has_segment = disk.mount().open("wal-000000000000").is_ok();
+            assert_eq!(has_segment, is_kept, "{free_percent}% free after {elapsed_seconds} s");
+        }
+    }
 
     #[test]
     fn timer_requests_no_flush_during_a_stall() {

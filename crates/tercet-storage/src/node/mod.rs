@@ -13,6 +13,7 @@ mod recovery;
 mod recovery_tests;
 mod response_writer;
 mod spare_file;
+mod unarchived_wal;
 mod verified_scan;
 mod volatile_mark;
 
@@ -44,6 +45,7 @@ pub use volatile_mark::{MarkStore, VolatileMark};
 
 use self::batch::BatchTimer;
 use self::maintenance::MaintenanceState;
+use self::unarchived_wal::UnarchivedWal;
 use self::volatile_mark::MarkRecorder;
 
 #[derive(Clone, Debug)]
@@ -95,6 +97,7 @@ pub struct StorageNode<F: FileSystem> {
     marks: MarkRecorder,
     has_down_peer: AtomicBool,
     has_lagging_peer: AtomicBool,
+    unarchived_wal: Mutex<UnarchivedWal>,
     staged_snapshots: Mutex<BTreeMap<CopyId, StagedSnapshot<F>>>,
     /// For the next batch. Locked after `replica`.
     record_files: Mutex<Vec<RecordFile<F>>>,
@@ -138,6 +141,7 @@ impl<F: FileSystem> StorageNode<F> {
             marks,
             has_down_peer: AtomicBool::new(false),
             has_lagging_peer: AtomicBool::new(false),
+            unarchived_wal: Mutex::default(),
             staged_snapshots: Mutex::default(),
             record_files: Mutex::default(),
             status: Mutex::default(),
@@ -198,6 +202,7 @@ impl<F: FileSystem> StorageNode<F> {
             .flat_map(|hosting| &hosting.peers)
             .any(|peer| down_nodes.contains(peer));
         self.has_down_peer.store(has_down_peer, Ordering::Relaxed);
+        self.unarchived_wal.lock().observe_topology(topology, self.engine.get_wal_position(), now);
         let lost_nodes = topology.storage_nodes.iter().filter(|(_, node)| node.is_superseded);
         let mut replica = self.lock_replica();
         // The driver polls for this verdict.

@@ -56,6 +56,12 @@ impl Archiver {
         self.wait_for_listing(cluster, "--time", range_count);
     }
 
+    pub fn wait_for_report(&self, cluster: &Cluster) {
+        wait_until("the backup's report", DEFAULT_TIMEOUT, || {
+            cluster.run_command(&["status", "--json"]).contains("restorable_time_ms")
+        });
+    }
+
     fn wait_for_listing(&self, cluster: &Cluster, text: &str, min_count: usize) {
         wait_until(&format!("{min_count} lines with {text:?}"), DEFAULT_TIMEOUT, || {
             std::fs::exists(&self.location).unwrap()
@@ -306,4 +312,13 @@ fn archiver_exits_when_storage_is_silent() {
     assert_eq!(archiver.wait_for_exit(&mut cluster).code(), Some(1));
     let log = cluster.processes_mut().read_log("backup");
     assert!(log.contains("not archived within --progress-timeout 5s: no upload"), "{log}");
+}
+
+/// Each response is later than the interval, as it is while a storage node folds a large list.
+#[test]
+fn snapshot_uses_every_slot_of_a_late_response() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let location = cluster.directory().join("backups").display().to_string();
+    let arguments = ["backup", &location, "--continuous", "--archive-interval", "1us"];
+    Archiver::spawn(&mut cluster, &arguments, &[]);
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use rustix::process::Signal;
-use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, allow_known_failure, wait_until};
+use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, wait_until};
 
 use crate::continuous::Archiver;
 use crate::support::*;
@@ -162,15 +162,15 @@ fn restarted_archiver_does_not_continue_a_log_that_has_lost_its_last_record() {
 }
 
 /// The log is shorter than what a disk with space retains.
-#[test]
-fn full_disks_leave_no_gap() {
+fn check_full_disks_leave_no_gap(value_bytes: usize, file_prefix: &str, max_file_count: usize) {
     let mut cluster =
         Cluster::builder().compute_nodes(1).env("TERCET_MAX_DISK_USAGE", "128MiB").start();
     let mut client = cluster.connect();
     let archiver = Archiver::start(&mut cluster, "1h");
+    archiver.wait_for_report(&cluster);
     // The disks fill between two uploads.
     archiver.send_signal(Signal::STOP);
-    let mut value = vec![0; 256 << 10];
+    let mut value = vec![0; value_bytes];
     wait_until("DISKFULL", DEFAULT_TIMEOUT, || {
         rand::fill(&mut value[..]);
         let reply = client.call([&b"SET"[..], &value[..8], &value]);
@@ -178,7 +178,23 @@ fn full_disks_leave_no_gap() {
     });
     thread::sleep(Duration::from_secs(2));
     archiver.send_signal(Signal::CONT);
+    let directory = cluster.node(cluster.find_nodes(Role::Storage)[0]).data_dir.clone().unwrap();
+    wait_until("the release of the archived log", DEFAULT_TIMEOUT, || {
+        let names = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().file_name());
+        names.filter(|name| name.to_string_lossy().starts_with(file_prefix)).count()
+            <= max_file_count
+    });
     archiver.stop(&mut cluster);
     let log = cluster.processes_mut().read_log("backup");
-    allow_known_failure(if log.contains("the backup has a gap") { Err(log) } else { Ok(()) });
+    assert!(!log.contains("the backup has a gap"), "{log}");
+}
+
+#[test]
+fn full_disks_leave_no_gap() {
+    check_full_disks_leave_no_gap(256 << 10, "wal-000000000000", 0);
+}
+
+#[test]
+fn disks_full_of_record_files_leave_no_gap() {
+    check_full_disks_leave_no_gap(3 << 20, "record-", 2);
 }

@@ -8,15 +8,13 @@ use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_for_value, wait_until}
 use crate::continuous::{Archiver, assert_counters_equal, increment_counters};
 use crate::support::*;
 
-fn check_drains_leave_no_gap(zone_count: usize) {
+fn check_drains_leave_no_gap(zone_count: usize, changes_leader: bool) {
     let builder = Cluster::builder().compute_nodes(1).env("TERCET_MEMTABLE_SIZE", "1MiB");
     let mut cluster = builder.env("TERCET_MAX_RETAINED_WAL", "32MiB").start();
     let mut client = cluster.connect();
     fill_log(&cluster);
     let archiver = Archiver::start(&mut cluster, "1h");
-    wait_until("the backup's report", DEFAULT_TIMEOUT, || {
-        cluster.run_command(&["status", "--json"]).contains("restorable_time_ms")
-    });
+    archiver.wait_for_report(&cluster);
     archiver.send_signal(Signal::STOP);
     increment_counters(&mut client);
     let time = capture_time();
@@ -30,6 +28,15 @@ fn check_drains_leave_no_gap(zone_count: usize) {
         wait_until("the new node", DEFAULT_TIMEOUT, || {
             cluster.read_log(new_index).contains("storage node started")
         });
+        if changes_leader && drain_pids.len() == 2 {
+            let controllers = cluster.find_nodes(Role::Controller);
+            cluster.kill_nodes(&controllers);
+            controllers.iter().for_each(|&index| cluster.restart(index));
+            wait_until("a new leader", DEFAULT_TIMEOUT, || {
+                let status = cluster.node(controllers[0]).fetch_path("/status.json");
+                status.contains(r#""condition":"healthy""#)
+            });
+        }
         let mut command = cluster.build_command(&["drain", &old_node.address]);
         let pid = cluster.processes_mut().spawn(&mut command, "drain");
         drain_pids.push(pid);
@@ -57,10 +64,15 @@ fn check_drains_leave_no_gap(zone_count: usize) {
 
 #[test]
 fn drains_in_two_zones_leave_no_gap() {
-    check_drains_leave_no_gap(2);
+    check_drains_leave_no_gap(2, false);
 }
 
 #[test]
 fn drains_in_three_zones_leave_no_gap() {
-    check_drains_leave_no_gap(3);
+    check_drains_leave_no_gap(3, false);
+}
+
+#[test]
+fn drains_in_three_zones_leave_no_gap_across_a_leader_change() {
+    check_drains_leave_no_gap(3, true);
 }
