@@ -30,6 +30,7 @@ mod key_counts;
 mod key_rankings;
 mod key_statistics;
 mod keyspace_calls;
+mod long_names;
 mod maintenance;
 mod map_reload;
 mod metadata;

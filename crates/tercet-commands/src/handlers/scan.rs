@@ -47,9 +47,8 @@ impl<'a> ScanOptions<'a> {
     }
 
     /// Returns whether a key passes the `MATCH` and `TYPE` filters.
-    pub fn matches_key(&self, key: &[u8], value_type: ValueType) -> bool {
+    pub fn matches_type(&self, value_type: ValueType) -> bool {
         self.type_name.is_none_or(|name| name.eq_ignore_ascii_case(value_type.name().as_bytes()))
-            && self.matches_pattern(key)
     }
 
     fn matches_pattern(&self, element: &[u8]) -> bool {

@@ -3,6 +3,7 @@
 
 mod count;
 mod key_array;
+mod key_matcher;
 mod listing;
 mod scan;
 mod traversal;

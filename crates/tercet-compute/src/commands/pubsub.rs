@@ -3,6 +3,7 @@
 use tercet_commands::{CommandError, CommandResult, check_glob, matches_glob};
 
 use super::{Origin, ServerContext};
+use crate::long_names::{filter_names, is_long_name, is_match_slow};
 use crate::pubsub::ChannelKind;
 use crate::pubsub::{Message, PublishScope};
 
@@ -48,22 +49,35 @@ impl ServerContext<'_> {
         self.session.must_flush_messages = true;
     }
 
-    pub(super) fn execute_publish(&mut self, scope: PublishScope, channel: &[u8], payload: &[u8]) {
+    pub(super) async fn execute_publish(
+        &mut self,
+        scope: PublishScope,
+        channel: &[u8],
+        payload: &[u8],
+    ) {
         let subscriptions = &self.node.slots.subscriptions;
         let receiver_count = if self.origin == Origin::Client {
-            self.node.bus.publish(scope, channel, payload)
+            self.node.bus.match_and_publish(scope, channel, payload).await
         } else {
             let publication = Some(self.session.get_publication());
             self.execution.defer_message(Message::new(scope, channel, payload, publication));
             match scope {
                 PublishScope::Shard => subscriptions.count_subscribers(ChannelKind::Shard, channel),
+                _ if is_long_name(channel) => {
+                    self.execution.prepare_suspension();
+                    let patterns = subscriptions.find_slow_matches(channel).await;
+                    let counts = patterns.iter().map(|pattern| {
+                        subscriptions.count_subscribers(ChannelKind::Pattern, pattern)
+                    });
+                    subscriptions.count_receivers(channel) + counts.sum::<usize>()
+                }
                 _ => subscriptions.count_receivers(channel),
             }
         };
         self.reply.write_count(receiver_count);
     }
 
-    pub(super) fn execute_pubsub_channels(
+    pub(super) async fn execute_pubsub_channels(
         &mut self,
         kind: ChannelKind,
         arguments: &[&[u8]],
@@ -74,11 +88,19 @@ impl ServerContext<'_> {
         let pattern = arguments.get(2).copied();
         pattern.map(check_glob).transpose()?;
         let (role, mut channels) = (self.session.client.endpoints.role, Vec::new());
+        let (pattern, mut long_channels) = (pattern.unwrap_or(b"*"), Vec::new());
         self.node.slots.subscriptions.visit_channels(kind, role, |channel| {
-            if pattern.is_none_or(|glob| matches_glob(glob, channel)) {
+            if is_match_slow(pattern, channel) {
+                long_channels.push(channel.to_vec());
+            } else if matches_glob(pattern, channel) {
                 channels.push(channel.clone());
             }
         });
+        if !long_channels.is_empty() {
+            self.execution.prepare_suspension();
+            let matches = Box::pin(filter_names(long_channels, pattern.to_vec())).await;
+            channels.extend(matches.into_iter().map(Into::into));
+        }
         self.reply.write_bulk_array(channels);
         Ok(())
     }

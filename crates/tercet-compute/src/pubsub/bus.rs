@@ -78,7 +78,22 @@ impl Bus {
         }
     }
 
-    /// Returns the number of receivers on this node.
+    /// [`Self::publish`] for a `channel` of any length.
+    pub async fn match_and_publish(
+        &self,
+        scope: PublishScope,
+        channel: &[u8],
+        payload: &[u8],
+    ) -> usize {
+        let patterns = match scope {
+            PublishScope::Shard => Vec::new(),
+            _ => self.subscriptions.find_slow_matches(channel).await,
+        };
+        self.publish(scope, channel, payload)
+            + self.subscriptions.deliver_to_patterns(&patterns, channel, payload)
+    }
+
+    /// Returns the number of receivers on this node. `channel` must not be a [long name](crate::long_names).
     pub fn publish(&self, scope: PublishScope, channel: &[u8], payload: &[u8]) -> usize {
         match scope {
             PublishScope::Shard => {
@@ -154,7 +169,8 @@ impl Bus {
         old_peers.into_values().for_each(|(_, _, task)| task.abort());
     }
 
-    fn handle_message(&self, message: &Arc<BusMessage>, must_relay: bool) {
+    async fn handle_message(&self, message: &Arc<BusMessage>, must_relay: bool) {
+        let patterns = self.subscriptions.find_slow_matches(&message.channel).await;
         let (publisher, incarnation) = message.publisher;
         let mut received = self.received.lock();
         let last = received.entry(publisher).or_default();
@@ -165,6 +181,7 @@ impl Bus {
         }
         *last = (incarnation, message.sequence);
         self.subscriptions.deliver(&message.channel, &message.payload);
+        self.subscriptions.deliver_to_patterns(&patterns, &message.channel, &message.payload);
         if must_relay {
             self.enqueue_message(&self.outgoing.lock(), message, |route| {
                 route == Route::GroupMember
@@ -176,7 +193,7 @@ impl Bus {
         let (user_check, mut confirmed_revision) = (&self.subscriptions.user_check, 0);
         while let Ok((message, must_relay, users_revision)) = connection.receive().await {
             if user_check.admit_message(users_revision, &mut confirmed_revision).await {
-                self.handle_message(&message, must_relay);
+                self.handle_message(&message, must_relay).await;
             } else {
                 self.dropped_message_count.fetch_add(1, Relaxed);
             }

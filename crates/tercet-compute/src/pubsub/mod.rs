@@ -33,6 +33,7 @@ use self::patterns::PatternIndex;
 use self::user_check::UserCheck;
 pub(crate) use self::user_check::UserSource;
 use crate::clients::Client;
+use crate::long_names::{filter_patterns, is_long_name};
 use crate::replica_endpoint::EndpointRole;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -172,7 +173,35 @@ impl Subscriptions {
         std::iter::successors(find_slot(range.first), |slot| find_slot(slot + 1)).collect()
     }
 
-    /// Delivers to this node's channel and pattern subscribers, and returns their number.
+    /// The matching patterns that [`Self::deliver`] omits for a long `channel`.
+    pub async fn find_slow_matches(&self, channel: &[u8]) -> Vec<Vec<u8>> {
+        if !is_long_name(channel) {
+            return Vec::new();
+        }
+        let patterns = self.registry.read().patterns.copy_slow_candidates(channel);
+        if patterns.is_empty() {
+            return patterns;
+        }
+        Box::pin(filter_patterns(patterns, channel.to_vec())).await
+    }
+
+    /// `patterns` are from [`Self::find_slow_matches`]. Returns the number of receivers.
+    pub fn deliver_to_patterns(
+        &self,
+        patterns: &[Vec<u8>],
+        channel: &[u8],
+        payload: &[u8],
+    ) -> usize {
+        let push_message = |pattern: &Vec<u8>| {
+            let registry = self.registry.read();
+            let subscribers = registry.get_subscribers(ChannelKind::Pattern, pattern);
+            push_to_all(subscribers, &[b"pmessage", pattern, channel, payload])
+        };
+        patterns.iter().map(push_message).sum()
+    }
+
+    /// Delivers to this node's channel and pattern subscribers, and returns their number. A long
+    /// `channel` also needs [`Self::deliver_to_patterns`].
     pub fn deliver(&self, channel: &[u8], payload: &[u8]) -> usize {
         let registry = self.registry.read();
         let subscribers = registry.get_subscribers(ChannelKind::Global, channel);

@@ -149,6 +149,6 @@ async fn publish_messages(bus: &Bus, messages: Vec<Message>) {
             continue;
         }
         let (channel, payload) = bytes.split_at(*channel_length);
-        bus.publish(*scope, channel, payload);
+        bus.match_and_publish(*scope, channel, payload).await;
     }
 }

@@ -6,6 +6,7 @@ use ahash::HashMap;
 use tercet_commands::{get_literal_prefix, matches_glob};
 
 use super::Name;
+use crate::long_names::is_match_slow;
 
 /// Bounds the lookups and the hashed bytes for one message.
 const MAX_PREFIX_LENGTH: usize = 128;
@@ -38,12 +39,25 @@ impl PatternIndex {
         }
     }
 
-    pub fn find_matches(&self, channel: &[u8]) -> impl Iterator<Item = &[u8]> {
+    /// The patterns whose indexed prefix starts `channel`, each with the length of that prefix.
+    fn find_candidates(&self, channel: &[u8]) -> impl Iterator<Item = (&[u8], usize)> {
         self.0.range(..=channel.len()).flat_map(move |(&length, prefixes)| {
-            let (prefix, suffix) = channel.split_at(length);
-            let patterns = prefixes.get(prefix).into_iter().flatten().map(Vec::as_slice);
-            patterns.filter(move |pattern| matches_glob(&pattern[length..], suffix))
+            let patterns = prefixes.get(&channel[..length]).into_iter().flatten();
+            patterns.map(move |pattern| (pattern.as_slice(), length))
         })
+    }
+
+    /// Omits the patterns of [`Self::copy_slow_candidates`].
+    pub fn find_matches(&self, channel: &[u8]) -> impl Iterator<Item = &[u8]> {
+        let is_match = move |&(pattern, length): &(&[u8], usize)| {
+            !is_match_slow(pattern, channel) && matches_glob(&pattern[length..], &channel[length..])
+        };
+        self.find_candidates(channel).filter(is_match).map(|(pattern, _)| pattern)
+    }
+
+    pub fn copy_slow_candidates(&self, channel: &[u8]) -> Vec<Vec<u8>> {
+        let patterns = self.find_candidates(channel).map(|(pattern, _)| pattern);
+        patterns.filter(|pattern| is_match_slow(pattern, channel)).map(<[u8]>::to_vec).collect()
     }
 }
 

@@ -19,6 +19,7 @@ use super::replies::ReplyQueue;
 use super::{SessionState, SlotScope};
 use crate::clients::Origin;
 use crate::commands::{make_abort_error, queue_command};
+use crate::long_names::is_long_name;
 use crate::map_reload::check_map_request;
 use crate::owned_command::{OwnedCommand, SharedInput};
 use crate::pubsub::{PublishScope, may_subscribe_anywhere};
@@ -246,6 +247,7 @@ impl Batch {
             || (slot.is_none() && !node.is_metadata_confirmed(self.arrival))
             || state.metadata.generation != node.metadata.get_generation()
             || !self.can_execute_inline(state, true)
+            || is_long_name(arguments[1])
         {
             return false;
         }

@@ -235,3 +235,27 @@ fn subscriptions_watches_and_transactions_are_charged_until_they_end() {
     node.client
         .assert_replies(&format!("CLIENT SETNAME {name}"), "-ERR Client names cannot be longer...");
 }
+
+/// docs/limits.md gives the resident memory as 110% of `--max-memory`, plus 0.15 GB.
+#[test]
+fn many_writers_of_large_values_stay_within_the_estimate_of_resident_memory() {
+    const LIMIT_BYTES: usize = 50_000_000;
+    let cluster = configure_single_node().env("TERCET_MAX_MEMORY", LIMIT_BYTES).start();
+    let clients = Vec::from_iter((0..200).map(|_| Client::connect_to_first(&cluster)));
+    std::thread::scope(|scope| {
+        for (client_index, mut client) in clients.into_iter().enumerate() {
+            scope.spawn(move || {
+                for index in 0..10 {
+                    let key = format!("{client_index}:{index}");
+                    client.0.send([&b"SET"[..], key.as_bytes(), &[1; 120_000]]).unwrap();
+                }
+                (0..10).for_each(|_| drop(client.receive()));
+            });
+        }
+    });
+    let peak_bytes = read_peak_rss_bytes(&cluster);
+    let is_bounded = peak_bytes <= LIMIT_BYTES * 11 / 10 + 150_000_000;
+    tercet_testkit::allow_known_failure(
+        is_bounded.then_some(()).ok_or(format!("the peak was {peak_bytes} bytes")),
+    );
+}

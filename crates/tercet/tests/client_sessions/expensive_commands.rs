@@ -2,9 +2,7 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use tercet_testkit::{
-    Cluster, DEFAULT_TIMEOUT, Role, allow_known_failure, expect_known_failure, wait_until,
-};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, Value, expect_known_failure, wait_until};
 
 use crate::support::{Client, configure_single_node, read_peak_rss_bytes};
 use crate::uncommitted_writes::resume_storage;
@@ -208,10 +206,75 @@ fn pattern_does_not_backtrack_over_a_long_channel() {
     assert!(duration < baseline + Duration::from_secs(1), "{duration:?} instead of {baseline:?}");
 }
 
+/// Page faults can make any one measurement slow, but a match on the event loop makes all slow.
+#[track_caller]
+fn assert_no_match_time(mut measure_times: impl FnMut() -> (Duration, Duration)) {
+    let times = (0..4).map(|_| measure_times());
+    let slow_times = Vec::from_iter(
+        times.take_while(|&(baseline, duration)| duration > baseline + Duration::from_millis(50)),
+    );
+    assert!(slow_times.len() < 4, "(baseline, duration) of each measurement: {slow_times:?}");
+}
+
 #[test]
 fn event_loop_matches_no_pattern_against_a_long_channel() {
-    let (baseline, duration) = measure_pattern_match(8 << 20);
-    let is_blocked = duration > baseline + Duration::from_millis(50);
-    let symptom = format!("PUBLISH used the event loop for {duration:?} instead of {baseline:?}");
-    allow_known_failure(if is_blocked { Err(symptom) } else { Ok(()) });
+    assert_no_match_time(|| measure_pattern_match(8 << 20));
+}
+
+#[test]
+fn event_loop_matches_no_pattern_against_a_long_name_in_a_listing() {
+    let cluster = configure_single_node().threads(1).start();
+    let [mut client, mut subscriber] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    let name = "a".repeat(8 << 20);
+    assert!(client.0.call(["SET", &name, "value"]).is_ok());
+    assert_eq!(subscriber.0.call(["SUBSCRIBE", &name]).as_error(), None);
+    for command in ["KEYS", "SCAN 0 MATCH", "PUBSUB CHANNELS"] {
+        let mut measure_listing = |pattern: &str| {
+            let start_time = read_cpu_time(&cluster, "event-loop");
+            client.wait_for_reply(&format!("{command} {pattern}"), "[]");
+            std::thread::sleep(Duration::from_millis(50));
+            read_cpu_time(&cluster, "event-loop").saturating_sub(start_time)
+        };
+        let pattern = format!("*{}b*", "a?".repeat(500));
+        assert_no_match_time(|| (measure_listing("b*"), measure_listing(&pattern)));
+    }
+}
+
+#[test]
+fn patterns_match_long_keys_and_channels() {
+    let cluster = Cluster::builder().compute_nodes(2).start();
+    let owner = cluster.node(cluster.find_owner("t")).address.clone();
+    let mut client = Client::connect(&owner);
+    let pattern = format!("*{}b*", "a?".repeat(500));
+    let [matching, other] = ["b", "c"].map(|end| format!("{{t}}{}{end}", "a".repeat(10_000)));
+    let mut subscribers = Client::connect_to_all(&cluster);
+    for subscriber in &mut subscribers {
+        assert_eq!(subscriber.0.call(["PSUBSCRIBE", &pattern]).as_error(), None);
+    }
+    let mut channel_subscriber = Client::connect(&owner);
+    for (name, receiver_count) in [(&other, 0), (&matching, 1)] {
+        let script = "return redis.call('PUBLISH', ARGV[1], 'second')";
+        for request in [&["PUBLISH", name, "first"][..], &["EVAL", script, "1", "t", name]] {
+            assert_eq!(client.0.call(request).as_integer(), Some(receiver_count));
+        }
+        assert!(client.0.call(["SET", name, "value"]).is_ok());
+        assert_eq!(channel_subscriber.0.call(["SUBSCRIBE", name]).as_error(), None);
+    }
+    for subscriber in &mut subscribers {
+        for payload in ["first", "second"] {
+            let expected = ["pmessage", &pattern, &matching, payload].map(Value::from);
+            assert!(subscriber.receive().as_array() == Some(&expected));
+        }
+    }
+    let expected = [Value::from(matching.as_str())];
+    let check_scan = |client: &mut Client| {
+        let reply = client.0.call(["SCAN", "0", "MATCH", &format!("{{t}}{pattern}")]);
+        assert!(reply.as_array().unwrap()[1].as_array() == Some(&expected));
+    };
+    assert!(client.0.call(["KEYS", &pattern]).as_array() == Some(&expected));
+    assert!(client.0.call(["PUBSUB", "CHANNELS", &pattern]).as_array() == Some(&expected));
+    check_scan(&mut client);
+    // The former owner reads the keys from storage.
+    cluster.run_command(&["drain", &owner]);
+    check_scan(&mut client);
 }

@@ -130,16 +130,20 @@ impl KeyArray {
         self.length += 1;
     }
 
+    pub fn discard_batch(&mut self) {
+        (self.length, self.discarded_bytes) = (self.batch_start.0, 0);
+        self.last_chunk.truncate(self.batch_start.1);
+    }
+
     /// If the batch did not fit, removes it and returns the size to reserve before it is repeated.
     #[inline]
     pub fn finish_batch(&mut self) -> Result<(), usize> {
         if self.discarded_bytes > 0
             || self.get_size_bytes() > self.reserved_bytes.max(UNCHARGED_BYTES)
         {
-            let bytes = self.get_size_bytes() + std::mem::take(&mut self.discarded_bytes);
+            let bytes = self.get_size_bytes() + self.discarded_bytes;
             self.reserved_bytes = bytes + bytes / 2;
-            self.length = self.batch_start.0;
-            self.last_chunk.truncate(self.batch_start.1);
+            self.discard_batch();
             return Err(self.reserved_bytes);
         }
         if self.last_chunk.len() >= CHUNK_BYTES {

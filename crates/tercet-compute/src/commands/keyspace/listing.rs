@@ -3,10 +3,13 @@
 //! A pass over a slot keeps the lock, except to wait for names or memory. The writes of those waits
 //! are applied to the keys listed earlier, so the result is the slot's state at the end of the pass.
 
-use tercet_commands::{CommandResult, matches_glob};
+use std::collections::VecDeque;
+
+use tercet_commands::CommandResult;
 use tercet_log::{Slot, SlotRange};
 
 use super::key_array::{KeyArray, Position};
+use super::key_matcher::KeyMatcher;
 use super::traversal::{SCAN_BATCH_SIZE, Visit};
 use crate::commands::ServerContext;
 use crate::execution::Execution;
@@ -20,6 +23,8 @@ struct Pass {
     start: Position,
     /// The writes since the pass released the lock.
     changes: Option<KeyChanges>,
+    /// Those that precede `cursor`, until they are compared with the pattern.
+    unmatched_changes: VecDeque<(Vec<u8>, bool)>,
 }
 
 struct Listing<'a> {
@@ -27,20 +32,18 @@ struct Listing<'a> {
     limit: usize,
     keys: KeyArray,
     pass: Pass,
+    matcher: KeyMatcher,
 }
 
 impl Listing<'_> {
     fn list_batch(&mut self, slot: Slot, execution: &mut Execution) -> Visit {
-        let Self { pattern, limit, keys, pass } = self;
-        let is_match = |key: &[u8]| *pattern == b"*" || matches_glob(pattern, key);
+        let Self { pattern, limit, keys, pass, matcher } = self;
         match pass.changes.take().map(KeyChanges::into_keys) {
             Some(Some(changes)) => {
                 let hasher = execution.get_locked_slot().table.hasher();
-                for (key, exists) in changes {
-                    if hasher.hash_key(&key) < pass.cursor && is_match(&key) {
-                        keys.record_change(key, exists);
-                    }
-                }
+                let changes =
+                    changes.into_iter().filter(|(key, _)| hasher.hash_key(key) < pass.cursor);
+                pass.unmatched_changes.extend(changes);
             }
             Some(None) => {
                 keys.remove_slot(slot, pass.start);
@@ -48,15 +51,27 @@ impl Listing<'_> {
             }
             None => {}
         }
+        while let Some((key, exists)) = pass.unmatched_changes.pop_front() {
+            if matcher.check_key(pattern, &key) {
+                keys.record_change(key, exists);
+            } else if let Some(future) = matcher.finish_batch() {
+                pass.unmatched_changes.push_front((key, exists));
+                return Visit::Await(future);
+            }
+        }
         // Each change can remove one listed key.
         let limit = limit.saturating_add(keys.count_changes());
         let result = execution.with_transaction(|transaction| {
             transaction.scan(pass.cursor, SCAN_BATCH_SIZE, |key, _| {
-                if keys.length < limit && is_match(key) {
+                if keys.length < limit && matcher.check_key(pattern, key) {
                     keys.push(key);
                 }
             })
         });
+        if let Some(future) = matcher.finish_batch() {
+            keys.discard_batch();
+            return Visit::Await(future);
+        }
         let wait = match (keys.finish_batch(), result) {
             (Err(bytes), _) => Visit::ReserveMemory(bytes),
             (Ok(()), Err(missing)) => Visit::ReadNames(vec![missing], Retention::Names),
@@ -84,8 +99,8 @@ impl ServerContext<'_> {
         pattern: &[u8],
         limit: usize,
     ) -> CommandResult {
-        let (keys, pass) = Default::default();
-        let mut listing = Listing { pattern, limit, keys, pass };
+        let (keys, pass, matcher) = Default::default();
+        let mut listing = Listing { pattern, limit, keys, pass, matcher };
         let step = |slot, execution: &mut Execution| listing.list_batch(slot, execution);
         Box::pin(self.visit_slots(command, slots, Access::Read, |_| true, step)).await?;
         listing.keys.apply_changes(limit).await;

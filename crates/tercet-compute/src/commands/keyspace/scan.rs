@@ -10,6 +10,7 @@ use tercet_commands::{CommandError, CommandResult, ScanOptions};
 use tercet_data::{CURSOR_BITS, ValueType};
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
 
+use super::key_matcher::KeyMatcher;
 use super::traversal::{SCAN_BATCH_SIZE, Traversal, Visit, make_read_error, prefetch_slots};
 use super::{KeyArray, find_pattern_slots};
 use crate::clients::Origin;
@@ -84,6 +85,7 @@ struct ScanCall<'a> {
     read_count: usize,
     rewind_count: u8,
     keys: KeyArray,
+    matcher: KeyMatcher,
 }
 
 impl ScanCall<'_> {
@@ -93,7 +95,9 @@ impl ScanCall<'_> {
 
     fn add_key(&mut self, key: &[u8], value_type: ValueType) {
         self.remaining_count = self.remaining_count.saturating_sub(1);
-        if self.options.matches_key(key, value_type) {
+        if self.options.matches_type(value_type)
+            && self.options.pattern.is_none_or(|pattern| self.matcher.check_key(pattern, key))
+        {
             self.keys.push(key);
         }
     }
@@ -109,6 +113,11 @@ impl ScanCall<'_> {
         let result = execution.with_transaction(|transaction| {
             transaction.scan(key_hash, count, |key, value_type| self.add_key(key, value_type))
         });
+        if let Some(future) = self.matcher.finish_batch() {
+            self.keys.discard_batch();
+            self.remaining_count = old_remaining_count;
+            return Visit::Await(future);
+        }
         if let Err(bytes) = self.keys.finish_batch() {
             self.remaining_count = old_remaining_count;
             return Visit::ReserveMemory(bytes);
@@ -141,12 +150,18 @@ impl ScanCall<'_> {
         let now_ms = residency.read_expiry_time_ms(slots[0]).min(max_clock_ms);
         for (target, segment) in targets.into_iter().zip(segments) {
             let old_remaining_count = self.remaining_count;
-            segment
-                .iter_live_keys(now_ms)
-                .for_each(|(key, value_type)| self.add_key(key, value_type));
+            let mut large_keys = Vec::new();
             for key in segment.iter_large_keys() {
                 let name = residency.read_large_name(target, key).await?;
-                name.get_live_type(now_ms).inspect(|&value_type| self.add_key(key, value_type));
+                large_keys.extend(name.get_live_type(now_ms).map(|value_type| (key, value_type)));
+            }
+            loop {
+                (segment.iter_live_keys(now_ms).chain(large_keys.iter().copied()))
+                    .for_each(|(key, value_type)| self.add_key(key, value_type));
+                let Some(future) = self.matcher.finish_batch() else { break };
+                self.keys.discard_batch();
+                self.remaining_count = old_remaining_count;
+                future.await;
             }
             if let Err(bytes) = self.keys.finish_batch() {
                 self.remaining_count = old_remaining_count;
@@ -170,8 +185,15 @@ impl ServerContext<'_> {
         let options = ScanOptions::parse(options, None)?;
         let slots = options.pattern.map_or(SlotRange::ALL, find_pattern_slots);
         let (remaining_count, keys) = (options.count, KeyArray::default());
-        let mut call =
-            ScanCall { options, cursor, remaining_count, read_count: 0, rewind_count: 0, keys };
+        let mut call = ScanCall {
+            options,
+            cursor,
+            remaining_count,
+            read_count: 0,
+            rewind_count: 0,
+            keys,
+            matcher: KeyMatcher::default(),
+        };
         let mut traversal = self.begin_traversal();
         let result = Box::pin(self.scan_slots(slots, &mut call, &mut traversal)).await;
         let mut is_complete = result == Ok(ControlFlow::Continue(()));

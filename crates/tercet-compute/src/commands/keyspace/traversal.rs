@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
-use futures_util::future::try_join_all;
+use futures_util::future::{BoxFuture, try_join_all};
 use tercet_commands::{CommandError, CommandResult};
 use tercet_data::MissingNames;
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
@@ -44,6 +44,8 @@ pub(super) enum Visit {
     ReadNames(Vec<MissingNames>, Retention),
     /// Repeats the slot once this many bytes are reserved for the reply.
     ReserveMemory(usize),
+    /// Repeats the slot, without unlocking it, once this has completed.
+    Await(BoxFuture<'static, ()>),
     NextSlot,
     Stop,
 }
@@ -339,7 +341,11 @@ impl ServerContext<'_> {
                 Visit::ReadNames(missing, retention) => {
                     (&missing[..], *retention, passes.record_read(&missing[0]))
                 }
-                _ => (&[][..], Retention::Names, matches!(visit, Visit::RepeatLocked)),
+                _ => (
+                    &[][..],
+                    Retention::Names,
+                    matches!(visit, Visit::RepeatLocked | Visit::Await(_)),
+                ),
             };
             let locked = execution.get_locked_slot();
             if keeps_lock || !missing.is_empty() {
@@ -370,6 +376,11 @@ impl ServerContext<'_> {
                 Visit::RepeatSlot | Visit::RepeatLocked | Visit::ReadNames(..) => {}
                 Visit::ReserveMemory(bytes) => {
                     Box::pin(self.reserve_key_array(bytes)).await?;
+                    traversal.now = read_clocks();
+                }
+                Visit::Await(future) => {
+                    self.execution.prepare_suspension();
+                    future.await;
                     traversal.now = read_clocks();
                 }
                 Visit::NextSlot => return Ok(ControlFlow::Continue(())),
