@@ -5,8 +5,8 @@
 //! that reports overload gets a window, so that most refusals need no round trip.
 //!
 //! A second replica confirms each answer, because checksums cannot show a fault that preceded them.
-//! If they differ, the third decides. One answer suffices only if no other replica can give one, or
-//! the disks have no capacity for it.
+//! If they differ, the third decides. One answer suffices only if it may be the last copy: another
+//! replica lacks the key, and the third lacks it too, is down or does not answer.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
@@ -32,10 +32,8 @@ const SILENCE_THRESHOLD: Duration = Duration::from_millis(50);
 const LATENCY_HALF_LIFE: Duration = Duration::from_millis(100);
 /// Traffic between zones is billed, so another zone must be faster by this much.
 const OTHER_ZONE_PENALTY: Duration = Duration::from_micros(300);
-/// A confirmation is not awaited from a replica that is this late.
+/// If the other replica lacks the key, a confirmation is not awaited from one that is this late.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
-/// A replica whose fetches queue for this long gets no confirmations, which would soon make it refuse others.
-const MAX_CONFIRMATION_QUEUE_DELAY: Duration = Duration::from_millis(12);
 const WINDOW_SHRINK_FACTOR: f32 = 0.7;
 const WINDOW_DOUBLING_TIME: Duration = Duration::from_secs(1);
 
@@ -53,6 +51,13 @@ pub enum FetchError {
     Overloaded,
     /// The slot has a later epoch.
     Fenced,
+}
+
+/// Makes a fetch compare two replicas. They must answer at one LSN, as they do from cluster version 5.
+#[derive(Clone, Copy, Default)]
+pub struct Confirmation {
+    /// By replica, whether it is recorded as down.
+    pub is_down: [bool; REPLICA_COUNT],
 }
 
 /// What is known about a storage node without fetching from it.
@@ -104,15 +109,13 @@ impl Link {
         })
     }
 
-    fn is_saturated(&self, now: Time) -> bool {
-        self.window.is_some_and(|(_, time)| now < time + WINDOW_DOUBLING_TIME)
-            || (!self.requests.is_empty()
-                && self.get_recent_latency(now)
-                    > self.distance.round_trip + MAX_CONFIRMATION_QUEUE_DELAY)
-    }
-
     fn is_full(&self, now: Time) -> bool {
         self.requests.len() as f32 >= self.get_window(now)
+    }
+
+    /// Whether it has room, and its oldest request is younger than `max_age`.
+    fn is_usable(&self, now: Time, max_age: Duration) -> bool {
+        !self.is_full(now) && self.get_oldest_age(now) < max_age
     }
 
     /// The requests that were sent before the last reduction do not cause another.
@@ -135,6 +138,8 @@ enum Attempt {
     Pending,
     /// It is asked again after a delay.
     Refused,
+    /// The replica knows that it differs from another.
+    Disputed,
     Overloaded,
     Answered,
 }
@@ -147,13 +152,27 @@ struct Fetch<T> {
     start_time: Time,
     /// The unconfirmed answers, which differ from each other.
     answers: Vec<Vec<Bytes>>,
-    needs_confirmation: bool,
+    confirmation: Option<Confirmation>,
 }
 
 impl<T> Fetch<T> {
     fn set_attempt(&mut self, node: NodeId, attempt: Attempt) {
         let index = self.replicas.iter().position(|&replica| replica == node);
         self.attempts[index.expect("requests go to replicas")] = attempt;
+    }
+
+    fn reset_refusals(&mut self) {
+        for attempt in self.attempts.iter_mut().filter(|attempt| **attempt == Attempt::Refused) {
+            *attempt = Attempt::NotSent;
+        }
+    }
+
+    /// Whether each replica has answered, has refused or is down.
+    fn has_all_responses(&self) -> bool {
+        let is_down = self.confirmation.unwrap_or_default().is_down;
+        (self.attempts.iter().zip(is_down)).all(|(attempt, is_down)| {
+            is_down || matches!(attempt, Attempt::Answered | Attempt::Refused)
+        })
     }
 }
 
@@ -199,24 +218,22 @@ impl<T> Fetcher<T> {
 
     pub fn handle_disconnected(&mut self, now: Time, node: NodeId) {
         for request in self.links.remove(&node).unwrap_or_default().requests.into_values() {
-            self.handle_refusal(now, node, request.fetch_id, Attempt::Refused);
+            self.handle_refusal(now, node, request.fetch_id, Attempt::NotSent);
         }
     }
 
-    /// `operation` is a `Fetch` of bounded size. `token` returns in a `Complete` output. With
-    /// `needs_confirmation`, the replicas must answer at one LSN, as they do from cluster version 5.
+    /// `operation` is a `Fetch` of bounded size. `token` returns in a `Complete` output.
     pub fn start_fetch(
         &mut self,
         now: Time,
         replicas: ReplicaSet,
         operation: ReadOperation,
-        needs_confirmation: bool,
+        confirmation: Option<Confirmation>,
         token: T,
     ) {
         self.hedge_budget = (self.hedge_budget + HEDGES_PER_FETCH).min(MAX_HEDGE_BUDGET);
         self.last_id += 1;
         let (fetch_id, attempts) = (self.last_id, [Attempt::NotSent; REPLICA_COUNT]);
-        let needs_confirmation = needs_confirmation && !self.is_saturated(now, replicas);
         let fetch = Fetch {
             token,
             operation,
@@ -224,18 +241,20 @@ impl<T> Fetcher<T> {
             attempts,
             start_time: now,
             answers: Vec::new(),
-            needs_confirmation,
+            confirmation,
         };
         self.fetches.insert(fetch_id, fetch);
         let has_full_link = self.has_full_link(now, replicas);
         let max_age = if has_full_link { SILENCE_THRESHOLD } else { FETCH_TIMEOUT };
-        let mut latency = match self.send_request(now, fetch_id, max_age) {
-            None if has_full_link => {
+        if has_full_link {
+            let links = replicas.iter().filter_map(|node| self.links.get(node));
+            let usable_count = links.filter(|link| link.is_usable(now, max_age)).count();
+            if usable_count <= usize::from(confirmation.is_some()) {
                 return self.complete_fetch(fetch_id, Err(FetchError::Overloaded));
             }
-            latency => latency.unwrap_or_default(),
-        };
-        if needs_confirmation {
+        }
+        let mut latency = self.send_request(now, fetch_id, max_age).unwrap_or_default();
+        if confirmation.is_some() {
             latency = latency
                 .max(self.send_request(now, fetch_id, SILENCE_THRESHOLD).unwrap_or_default());
         }
@@ -262,6 +281,9 @@ impl<T> Fetcher<T> {
                 ReadItem::Failed { error: ReadError::Overloaded, .. } => {
                     link.shrink_window(now, request.send_time);
                     return self.handle_refusal(now, node, fetch_id, Attempt::Overloaded);
+                }
+                ReadItem::Failed { error: ReadError::Disputed, .. } => {
+                    return self.handle_refusal(now, node, fetch_id, Attempt::Disputed);
                 }
                 _ => return self.handle_refusal(now, node, fetch_id, Attempt::Refused),
             };
@@ -311,17 +333,9 @@ impl<T> Fetcher<T> {
         replicas.iter().any(|node| self.links.get(node).is_some_and(|link| link.is_full(now)))
     }
 
-    /// Whether fewer than two of the responsive `replicas` have spare capacity, because of load.
-    fn is_saturated(&self, now: Time, replicas: ReplicaSet) -> bool {
-        let links = replicas.iter().filter_map(|node| self.links.get(node));
-        let has_capacity =
-            |link: &&Link| !link.is_saturated(now) && link.get_oldest_age(now) < SILENCE_THRESHOLD;
-        links.clone().any(|link| link.is_saturated(now)) && links.filter(has_capacity).count() < 2
-    }
-
     fn handle_answer(&mut self, now: Time, node: NodeId, fetch_id: u64, chunks: Vec<Bytes>) {
         let Some(fetch) = self.fetches.get_mut(&fetch_id) else { return };
-        if !fetch.needs_confirmation
+        if fetch.confirmation.is_none()
             || fetch.answers.iter().any(|other| is_same_value(&fetch.operation, other, &chunks))
         {
             return self.complete_fetch(fetch_id, Ok(Fetched::Effects(chunks)));
@@ -334,16 +348,39 @@ impl<T> Fetcher<T> {
     /// Completes a fetch that has an answer, unless another replica can still give one.
     fn seek_confirmation(&mut self, now: Time, fetch_id: u64) {
         let fetch = &self.fetches[&fetch_id];
-        let has_conflict = fetch.answers.len() > 1;
-        let max_age = if has_conflict { FETCH_TIMEOUT } else { CONFIRMATION_TIMEOUT };
-        if self.is_awaiting_answer(now, fetch, max_age)
-            || self.send_request(now, fetch_id, max_age).is_some()
+        let has_conflict = fetch.answers.len() > 1 || fetch.attempts.contains(&Attempt::Disputed);
+        let may_be_last_copy = !has_conflict && fetch.attempts.contains(&Attempt::Refused);
+        let has_all_responses = fetch.has_all_responses();
+        let is_overloaded = fetch.replicas.iter().zip(fetch.attempts).any(|(node, attempt)| {
+            let link = self.links.get(node).filter(|_| attempt == Attempt::NotSent);
+            attempt == Attempt::Overloaded || link.is_some_and(|link| link.is_full(now))
+        });
+        let max_age = if is_overloaded {
+            SILENCE_THRESHOLD
+        } else if may_be_last_copy {
+            CONFIRMATION_TIMEOUT
+        } else {
+            FETCH_TIMEOUT
+        };
+        if !(may_be_last_copy && has_all_responses)
+            && (self.is_awaiting_answer(now, fetch, max_age)
+                || self.send_request(now, fetch_id, max_age).is_some())
         {
             return;
         }
-        let answer = self.fetches.get_mut(&fetch_id).and_then(|fetch| fetch.answers.pop());
-        let answer = answer.filter(|_| !has_conflict).ok_or(FetchError::Unavailable);
-        self.complete_fetch(fetch_id, answer.map(Fetched::Effects));
+        let fetch = self.fetches.get_mut(&fetch_id).expect("the fetch is not complete");
+        // A replica that has failed just now may have committed a record before the one that refused.
+        let is_refusal_final = has_all_responses || now >= fetch.start_time + SILENCE_THRESHOLD;
+        let result = if is_overloaded {
+            Err(FetchError::Overloaded)
+        } else if has_conflict {
+            Err(FetchError::Unavailable)
+        } else if may_be_last_copy && is_refusal_final {
+            Ok(Fetched::Effects(fetch.answers.swap_remove(0)))
+        } else {
+            return;
+        };
+        self.complete_fetch(fetch_id, result);
     }
 
     /// Whether `fetch` is pending at a replica whose oldest request is younger than `max_age`.
@@ -363,16 +400,17 @@ impl<T> Fetcher<T> {
         let delay = (age / 2).clamp(MIN_HEDGE_DELAY, SILENCE_THRESHOLD);
         self.timers.push(Reverse((now + delay, fetch_id)));
         if !fetch.answers.is_empty() {
-            if age >= SILENCE_THRESHOLD {
-                self.send_request(now, fetch_id, SILENCE_THRESHOLD);
+            let is_awaiting =
+                self.is_awaiting_answer(now, &self.fetches[&fetch_id], SILENCE_THRESHOLD);
+            if age >= SILENCE_THRESHOLD || !is_awaiting {
+                self.fetches.entry(fetch_id).and_modify(Fetch::reset_refusals);
+                while self.send_request(now, fetch_id, SILENCE_THRESHOLD).is_some() {}
             } else {
                 self.send_hedge(now, fetch_id);
             }
             return self.seek_confirmation(now, fetch_id);
         }
-        for attempt in fetch.attempts.iter_mut().filter(|attempt| **attempt == Attempt::Refused) {
-            *attempt = Attempt::NotSent;
-        }
+        fetch.reset_refusals();
         let (replicas, attempts) = (fetch.replicas, fetch.attempts);
         let is_overloaded =
             attempts.contains(&Attempt::Overloaded) || self.has_full_link(now, replicas);
@@ -399,8 +437,8 @@ impl<T> Fetcher<T> {
     fn send_request(&mut self, now: Time, fetch_id: u64, max_age: Duration) -> Option<Duration> {
         let fetch = self.fetches.get_mut(&fetch_id)?;
         let rate_replica = |index: usize| {
-            let link = self.links.get(&fetch.replicas[index]).filter(|link| !link.is_full(now))?;
-            (fetch.attempts[index] == Attempt::NotSent && link.get_oldest_age(now) < max_age)
+            let link = self.links.get(&fetch.replicas[index])?;
+            (fetch.attempts[index] == Attempt::NotSent && link.is_usable(now, max_age))
                 .then(|| (link.estimate_latency(now), index))
         };
         let (latency, index) = (0..REPLICA_COUNT).filter_map(rate_replica).min()?;
@@ -480,7 +518,7 @@ mod tests {
         let (mut now, mut responses) = (Time(0), BTreeMap::new());
         while now < Time(0) + duration || fetcher.next_timeout().is_some() {
             if now < Time(0) + duration {
-                fetcher.start_fetch(now, REPLICAS, create_operation(), false, now);
+                fetcher.start_fetch(now, REPLICAS, create_operation(), None, now);
             }
             for ((_, request_id), (node, item)) in responses.extract_if(..(now, 0), |_, _| true) {
                 let response = ReadResponse {
@@ -605,9 +643,18 @@ mod tests {
 
     /// Fetches one key from replicas that have `values`. One without a value is silent.
     fn fetch_confirmed(values: [&str; REPLICA_COUNT]) -> (Duration, Result<Fetched, FetchError>) {
+        fetch_with_errors(values, Confirmation::default(), |_, _| None)
+    }
+
+    /// `get_error` takes the index of a replica and the age of the fetch.
+    fn fetch_with_errors(
+        values: [&str; REPLICA_COUNT],
+        confirmation: Confirmation,
+        get_error: impl Fn(usize, Duration) -> Option<ReadError>,
+    ) -> (Duration, Result<Fetched, FetchError>) {
         let (mut fetcher, mut now) = (Fetcher::default(), Time(0));
         REPLICAS.into_iter().for_each(|node| fetcher.handle_connected(node, Default::default()));
-        fetcher.start_fetch(now, REPLICAS, create_operation(), true, ());
+        fetcher.start_fetch(now, REPLICAS, create_operation(), Some(confirmation), ());
         loop {
             match fetcher.poll_output() {
                 Some(FetcherOutput::Complete((), result)) => {
@@ -618,10 +665,14 @@ mod tests {
                 {
                     let (slot, lsn, history) = Default::default();
                     let effects = encode_string(values[storage_node.0 as usize]);
-                    let items = vec![
-                        ReadItem::Effects { slot, effects },
-                        ReadItem::SnapshotEnd { slot, lsn, history },
-                    ];
+                    let items =
+                        match get_error(storage_node.0 as usize, now.duration_since(Time(0))) {
+                            Some(error) => vec![ReadItem::Failed { slot, error }],
+                            None => vec![
+                                ReadItem::Effects { slot, effects },
+                                ReadItem::SnapshotEnd { slot, lsn, history },
+                            ],
+                        };
                     fetcher.handle_response(
                         now,
                         storage_node,
@@ -637,15 +688,45 @@ mod tests {
     }
 
     #[test]
-    fn answer_needs_a_second_replica_unless_none_responds() {
+    fn answer_needs_a_second_replica() {
         let expected = Ok(Fetched::Effects(vec![encode_string("a")]));
         for values in [["b", "a", "a"], ["a", "b", "a"], ["", "a", "a"], ["a", "", "a"]] {
             let (latency, result) = fetch_confirmed(values);
             assert!(result == expected && latency < 2 * MIN_HEDGE_DELAY, "{values:?}");
         }
-        for values in [["b", "a", ""], ["b", "", "a"], ["b", "c", "a"]] {
+        for values in [["b", "a", ""], ["b", "", "a"], ["b", "c", "a"], ["b", "", ""]] {
             assert_eq!(fetch_confirmed(values).1, Err(FetchError::Unavailable), "{values:?}");
         }
-        assert_eq!(fetch_confirmed(["a", "", ""]).1, expected);
+    }
+
+    const BEHIND: ReadError = ReadError::Behind { commit_lsn: 0 };
+
+    #[test]
+    fn replica_that_was_behind_is_asked_again_for_a_confirmation() {
+        let get_error = |index, age| (index == 1 && age < STEP * 100).then_some(BEHIND);
+        let fetch = |value| fetch_with_errors([value, "a", ""], Confirmation::default(), get_error);
+        assert_eq!(fetch("b").1, Err(FetchError::Unavailable));
+        let (latency, result) = fetch("a");
+        assert!(result.is_ok() && latency < 2 * SILENCE_THRESHOLD, "{result:?} after {latency:?}");
+    }
+
+    #[test]
+    fn answer_is_not_used_if_the_second_replica_is_overloaded_or_disputed() {
+        for error in [ReadError::Overloaded, ReadError::Disputed] {
+            let confirmation = Confirmation { is_down: [false, false, true] };
+            let get_error = |index, _| (index == 1).then_some(error);
+            let (_, result) = fetch_with_errors(["b", "a", ""], confirmation, get_error);
+            assert!(result.is_err(), "{error:?}: {result:?}");
+        }
+    }
+
+    #[test]
+    fn last_copy_is_used_at_once_if_the_third_replica_is_recorded_as_down() {
+        for (is_down, max_latency) in [(true, MIN_HEDGE_DELAY), (false, 2 * CONFIRMATION_TIMEOUT)] {
+            let confirmation = Confirmation { is_down: [false, false, is_down] };
+            let get_error = |index, _| (index == 1).then_some(BEHIND);
+            let (latency, result) = fetch_with_errors(["a", "a", ""], confirmation, get_error);
+            assert!(result.is_ok() && latency < max_latency, "{result:?} after {latency:?}");
+        }
     }
 }

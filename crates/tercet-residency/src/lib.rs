@@ -20,7 +20,7 @@ mod pacer;
 mod scheduler;
 mod slot_array;
 
-pub use fetcher::{FetchError, Fetched, Fetcher, FetcherOutput, ReplicaDistance};
+pub use fetcher::{Confirmation, FetchError, Fetched, Fetcher, FetcherOutput, ReplicaDistance};
 pub use lifecycle::{Actions, Lifecycle, TableOperation};
 pub use load::{Host, ItemStream, Load, Outcome, StreamRequest, acquire_ticket, read_whole_key};
 pub use memory::MemoryStatus;

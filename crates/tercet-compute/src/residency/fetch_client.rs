@@ -13,7 +13,7 @@ use tercet_cluster::{CONFIRMED_READ_VERSION, Topology};
 use tercet_log::message::{ReadOperation, ReadRequest};
 use tercet_log::{NodeId, Slot, Time};
 use tercet_net::{Connection, Service};
-use tercet_residency::{FetchError, Fetcher, FetcherOutput};
+use tercet_residency::{Confirmation, FetchError, Fetcher, FetcherOutput};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{sleep, timeout};
@@ -94,11 +94,12 @@ impl FetchClient {
                     fetcher.set_distance(node, self.reader.get_distance(topology, node));
                 }
             }
-            // Without a zone, the other two need their capacity.
-            let needs_confirmation = self.reader.network.get_cluster_version()
-                >= CONFIRMED_READ_VERSION
-                && !replicas.iter().any(|node| topology.storage_nodes[node].is_down);
-            fetcher.start_fetch(now, replicas, operation, needs_confirmation, recipient);
+            let confirmation = (self.reader.network.get_cluster_version()
+                >= CONFIRMED_READ_VERSION)
+                .then(|| Confirmation {
+                    is_down: replicas.map(|node| topology.storage_nodes[&node].is_down),
+                });
+            fetcher.start_fetch(now, replicas, operation, confirmation, recipient);
         });
     }
 

@@ -118,21 +118,26 @@ impl ResidencyManager {
         target: ReadTarget,
         key: Bytes,
     ) -> io::Result<(u64, LoadedKey)> {
-        let member_range = HashRange::ALL;
-        let operation = ReadOperation::Fetch { target, key, member_range, max_key_bytes: None };
-        self.read_with_retries(target.slot, operation, |mut stream| async move {
-            let (mut builder, mut hashes) = (KeyBuilder::new(0..=u64::MAX), Vec::new());
-            while let Some(effects) = receive_effects(&mut stream).await? {
-                builder.push_effects(&effects).map_err(io::Error::other)?;
-                hashes.extend(decode_effects(&effects).filter_map(|next| next.ok()?.member_hash()));
-                // One of the members may be the one that a command removes.
-                if let [_, .., last_hash] = hashes[..] {
-                    return Ok((last_hash, builder.finish()));
+        let (member_range, max_key_bytes) = (HashRange::ALL, None);
+        let operation =
+            ReadOperation::Fetch { target, key: key.clone(), member_range, max_key_bytes };
+        let find_last_hash =
+            self.read_with_retries(target.slot, operation, |mut stream| async move {
+                let mut hashes = Vec::new();
+                while let Some(effects) = receive_effects(&mut stream).await? {
+                    hashes.extend(
+                        decode_effects(&effects).filter_map(|next| next.ok()?.member_hash()),
+                    );
+                    // One of the members may be the one that a command removes.
+                    if let [_, .., last_hash] = hashes[..] {
+                        return Ok(last_hash);
+                    }
                 }
-            }
-            Ok((u64::MAX, builder.finish()))
-        })
-        .await
+                Ok(u64::MAX)
+            });
+        let last = find_last_hash.await?;
+        // Storage confirms members only at the end of the requested range.
+        Ok((last, self.read_fragment(target, key, HashRange { first: 0, last }).await?))
     }
 
     /// Starts or joins a read of `member`, which may have any size, as may a key without members.

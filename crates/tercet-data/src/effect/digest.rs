@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::apply::apply_effect;
+use super::apply::{apply_effect, read_deadline};
 use super::{Effect, EffectEncoder, EffectError, Opcode, decode_effects};
 use crate::entry::Entry;
 use crate::stream::{Stream, StreamDelta, StreamId};
@@ -54,6 +54,13 @@ fn hash_entries(stream: &Stream, mut hash: u64) -> u64 {
         entry.iter_fields().flat_map(|(field, value)| [field, value]).for_each(&mut add_bytes);
     }
     hash
+}
+
+/// The digest of the type and deadline in the first of a key's reduced `effects`.
+pub fn compute_name_digest(effects: &[u8]) -> Result<u64, EffectError> {
+    let mut effect = Effect::decode(effects)?;
+    let deadline_ms = read_deadline(&mut effect.body).ok_or(effect.to_error())?;
+    Ok(xxh3_64_with_seed(&[effect.opcode as u8], deadline_ms.unwrap_or(0)))
 }
 
 impl DigestBuilder {

@@ -166,7 +166,7 @@ pub enum ReadItem {
     Echo {
         payload: Bytes,
     },
-    /// In the order of a scan.
+    /// In the order of a scan. The digest of a selected key follows that of its type and deadline.
     Digests(Vec<KeyDigest>),
 }
 
@@ -185,4 +185,7 @@ pub enum ReadError {
     /// Answered at once, in place of a fetch that would wait too long for the disk.
     #[error("the replica's disk has too many reads waiting")]
     Overloaded,
+    /// Replaces `Unreadable` in the answer to a bounded fetch, from cluster version 5.
+    #[error("the replica's contents differ from a peer's")]
+    Disputed,
 }

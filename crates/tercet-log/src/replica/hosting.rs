@@ -57,6 +57,8 @@ pub struct ReplicaStatus {
     /// Slots with records that this replica has acknowledged as a witness, and that its log lacks.
     pub witness_slot_count: u32,
     pub corrupt_slot_count: u32,
+    /// Those of the corrupt slots that are only disputed, so that no copy is pending.
+    pub disputed_slot_count: u32,
     pub held_bytes: usize,
     /// Learner slots that have reached a member's commit LSN.
     pub ready_learner_slots: Vec<SlotRange>,
@@ -224,6 +226,8 @@ impl Replica {
             status.witness_slot_count += u32::from(state.get_obligation().is_some());
             status.corrupt_slot_count +=
                 u32::from(state.catch_up.is_corrupt || state.catch_up.is_disputed);
+            status.disputed_slot_count +=
+                u32::from(!state.catch_up.is_corrupt && state.catch_up.is_disputed);
         }
         if self.has_matching_mark {
             status.proven_slot_count = status.unverified_slot_count;

@@ -67,7 +67,11 @@ impl Replica {
     }
 
     pub fn has_down_peer(&self, slot: Slot) -> bool {
-        self.get_peers(slot).iter().any(|peer| self.down_nodes.contains(peer))
+        self.get_peers(slot).iter().any(|&peer| self.is_down(peer))
+    }
+
+    pub fn is_down(&self, node: NodeId) -> bool {
+        self.down_nodes.contains(&node)
     }
 
     /// Answers `ProbeLogs` for one slot.

@@ -9,7 +9,9 @@ use rand::RngExt;
 use tercet_data::{FetchTicket, LoadedKey};
 use tercet_log::message::{ReadItem, ReadOperation, ReadRequest};
 use tercet_log::{HashRange, NodeId, REPLICA_COUNT, Slot, Time};
-use tercet_residency::{Fetched, FetcherOutput, Host, ReplicaDistance, acquire_ticket};
+use tercet_residency::{
+    Confirmation, Fetched, FetcherOutput, Host, ReplicaDistance, acquire_ticket,
+};
 
 use super::ComputeProcess;
 use super::host::StreamItems;
@@ -48,11 +50,12 @@ impl ComputeProcess {
         for node in replicas {
             self.fetcher.handle_connected(node, ReplicaDistance::default());
         }
+        let is_down = replicas.map(|node| self.session.topology.storage_nodes[&node].is_down);
         self.fetcher.start_fetch(
             context.read_clock(self.host),
             replicas,
             operation,
-            true,
+            Some(Confirmation { is_down }),
             (slot, ticket),
         );
     }

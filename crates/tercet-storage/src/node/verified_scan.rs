@@ -2,14 +2,14 @@
 //! that preceded them.
 //!
 //! The peer reads the same selection at the same LSN, and sends a digest of each key. If it
-//! disagrees, the other peer decides. The keys are sent unconfirmed if no peer can answer, or if
-//! one is down, since the remaining two then need their capacity.
+//! disagrees, the other peer decides. The keys are sent unconfirmed only if this may be the last
+//! copy: one peer lacks the slot's contents and the other gives no digests, or both are down.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use tercet_data::effect::{DigestBuilder, DigestScope, decode_effects};
+use tercet_data::effect::{DigestBuilder, DigestScope, compute_name_digest, decode_effects};
 use tercet_data::{EffectError, KeyHasher};
 use tercet_engine::fs::FileSystem;
 use tercet_engine::{ScanRequest, Scanner};
@@ -31,6 +31,12 @@ pub trait PeerReader {
     /// Puts the peer that should be asked first at the start.
     fn sort_peers(&self, peers: &mut [NodeId]);
 
+    /// False for a peer that has recently been silent.
+    fn is_available(&self, peer: NodeId) -> bool;
+
+    /// Blocks for as long as a healthy peer may need to persist a committed record.
+    fn wait_for_replication(&self);
+
     /// Replaces the previous request to `peer`.
     fn send_request(&mut self, peer: NodeId, operation: ReadOperation);
 
@@ -47,6 +53,9 @@ struct ItemDigester {
     hasher: KeyHasher,
     /// With `max_key_bytes`, no key spans two items.
     has_whole_keys: bool,
+    /// The hash of a selected key, until its first item. Its reader may use that item's type and
+    /// deadline without awaiting the rest.
+    unnamed_key_hash: Option<u64>,
 }
 
 impl ItemDigester {
@@ -56,21 +65,31 @@ impl ItemDigester {
             None => 0..=u64::MAX,
         };
         let builder = DigestBuilder::new(DigestScope::Complete, member_range);
-        Self { builder, hasher, has_whole_keys: selection.max_key_bytes.is_some() }
+        let unnamed_key_hash = selection.key.as_ref().map(|key| hasher.hash_key(key));
+        Self {
+            builder,
+            hasher,
+            has_whole_keys: selection.max_key_bytes.is_some(),
+            unnamed_key_hash,
+        }
     }
 
     /// Returns the digests of the keys that are complete with `item`.
     fn add_item(&mut self, item: &ReadItem) -> Result<Vec<KeyDigest>, ReadError> {
+        let mut digests = Vec::new();
         if let ReadItem::Effects { effects, .. } = item {
+            if let Some(key_hash) = self.unnamed_key_hash.take() {
+                let value = compute_name_digest(effects).map_err(convert_effect_error)?;
+                digests.push(KeyDigest { key_hash, value: Some(value) });
+            }
             self.builder.add_effects(effects).map_err(convert_effect_error)?;
         }
         if self.has_whole_keys || !matches!(item, ReadItem::Effects { .. }) {
             self.builder.finish_key();
         }
-        let digests = self.builder.drain_digests();
-        let mut digests = Vec::from_iter(
-            digests.map(|(key_hash, value)| KeyDigest { key_hash, value: Some(value) }),
-        );
+        let finished = self.builder.drain_digests();
+        digests
+            .extend(finished.map(|(key_hash, value)| KeyDigest { key_hash, value: Some(value) }));
         if let ReadItem::LargeKey { key, .. } = item {
             digests.push(KeyDigest { key_hash: self.hasher.hash_key(key), value: None });
         }
@@ -83,6 +102,13 @@ fn convert_effect_error(error: EffectError) -> ReadError {
     ReadError::Unreadable
 }
 
+/// Why a peer has not confirmed a digest.
+enum PeerFailure {
+    NoAnswer,
+    Refusal(ReadError),
+    Difference,
+}
+
 /// Compares local digests with the peers'.
 struct Verifier<'a> {
     reader: &'a mut dyn PeerReader,
@@ -91,25 +117,61 @@ struct Verifier<'a> {
     batch: VecDeque<(Slot, LogPosition)>,
     /// By peer, the slot of the batch whose digests it sends next.
     requested_slots: BTreeMap<NodeId, Slot>,
-    /// The peers that may yet confirm the current slot. The first one is being compared.
+    /// The peers that may yet confirm the current slot. The first one is being compared. Each of two
+    /// peers has a second entry, for the case that it is late or behind and the other fails too.
     candidates: Vec<NodeId>,
     peer_digests: std::vec::IntoIter<KeyDigest>,
     confirmed_count: usize,
     has_difference: bool,
+    /// A peer lacks the current slot's contents, or both are down.
+    may_be_last_copy: bool,
+    /// The peers that have answered `Behind` once for the current slot.
+    delayed_peers: BTreeSet<NodeId>,
+    /// The peers that were still behind at their last entry for some slot.
+    lagging_peers: BTreeSet<NodeId>,
 }
 
 impl Verifier<'_> {
     fn start_slot(&mut self, mut peers: Vec<NodeId>) -> Result<(), ReadError> {
         self.reader.sort_peers(&mut peers);
         peers.sort_by_key(|peer| self.candidates.first() != Some(peer));
-        (self.candidates, self.confirmed_count, self.has_difference) = (peers, 0, false);
+        (self.confirmed_count, self.has_difference) = (0, false);
+        (self.candidates, self.may_be_last_copy) = (peers.repeat(peers.len()), peers.is_empty());
+        self.delayed_peers.clear();
         self.select_peer()
+    }
+
+    /// Removes the first candidate, and its second entry if `failure` is final.
+    fn remove_candidate(&mut self, failure: PeerFailure) {
+        let peer = self.candidates.remove(0);
+        match failure {
+            PeerFailure::NoAnswer => return,
+            PeerFailure::Refusal(error) => {
+                if matches!(error, ReadError::Behind { .. }) {
+                    if self.candidates.contains(&peer) && !self.lagging_peers.contains(&peer) {
+                        self.delayed_peers.insert(peer);
+                        return;
+                    }
+                    self.lagging_peers.insert(peer);
+                }
+                self.may_be_last_copy = true;
+                self.candidates.retain(|&other| self.reader.is_available(other));
+            }
+            PeerFailure::Difference => {
+                self.has_difference = true;
+                self.reader.report_difference(self.batch[0].0, peer);
+            }
+        }
+        self.candidates.retain(|&other| other != peer);
     }
 
     /// Drops candidates until one has sent as many digests as are confirmed.
     fn select_peer(&mut self) -> Result<(), ReadError> {
         let slot = self.batch[0].0;
         while let Some(&peer) = self.candidates.first() {
+            if self.delayed_peers.remove(&peer) {
+                self.reader.wait_for_replication();
+            }
             if self.requested_slots.remove(&peer) != Some(slot) {
                 let (positions, selection) = (self.batch.clone().into(), self.selection.clone());
                 self.reader.send_request(peer, ReadOperation::ReadDigests { positions, selection });
@@ -118,33 +180,39 @@ impl Verifier<'_> {
             let result = self.receive_digests(peer).and_then(|_| {
                 (0..self.confirmed_count).try_for_each(|_| match self.take_digest(peer)? {
                     Some(_) => Ok(()),
-                    None => Err(ReadError::Unreadable),
+                    None => Err(PeerFailure::Difference),
                 })
             });
-            if matches!(result, Ok(()) | Err(ReadError::TooOld)) {
-                return result;
+            match result {
+                Ok(()) => return Ok(()),
+                Err(PeerFailure::Refusal(ReadError::TooOld)) => return Err(ReadError::TooOld),
+                Err(failure) => self.remove_candidate(failure),
             }
-            self.candidates.remove(0);
         }
-        if self.has_difference { Err(ReadError::Unreadable) } else { Ok(()) }
+        if self.may_be_last_copy && !self.has_difference {
+            Ok(())
+        } else {
+            Err(ReadError::Unreadable)
+        }
     }
 
     /// Returns false at the end of the slot.
-    fn receive_digests(&mut self, peer: NodeId) -> Result<bool, ReadError> {
-        let result = match self.reader.receive_item(peer, self.candidates.get(1).copied()) {
+    fn receive_digests(&mut self, peer: NodeId) -> Result<bool, PeerFailure> {
+        let alternative = self.candidates.iter().copied().find(|&other| other != peer);
+        let result = match self.reader.receive_item(peer, alternative) {
             Some(ReadItem::Digests(digests)) => {
                 self.peer_digests = digests.into_iter();
                 return Ok(true);
             }
             Some(ReadItem::SnapshotEnd { .. }) => Ok(false),
-            Some(ReadItem::Failed { error, .. }) => Err(error),
-            _ => return Err(ReadError::Unreadable),
+            Some(ReadItem::Failed { error, .. }) => Err(PeerFailure::Refusal(error)),
+            _ => return Err(PeerFailure::NoAnswer),
         };
         self.requested_slots.extend(self.batch.get(1).map(|&(slot, _)| (peer, slot)));
         result
     }
 
-    fn take_digest(&mut self, peer: NodeId) -> Result<Option<KeyDigest>, ReadError> {
+    fn take_digest(&mut self, peer: NodeId) -> Result<Option<KeyDigest>, PeerFailure> {
         while self.peer_digests.len() == 0 && self.receive_digests(peer)? {}
         Ok(self.peer_digests.next())
     }
@@ -159,13 +227,9 @@ impl Verifier<'_> {
                     self.confirmed_count += 1;
                     return Ok(local.value.is_some() && remote.value.is_none());
                 }
-                (_, Ok(_)) => {
-                    self.has_difference = true;
-                    self.reader.report_difference(self.batch[0].0, peer);
-                }
-                (_, Err(_)) => {}
+                (_, Ok(_)) => self.remove_candidate(PeerFailure::Difference),
+                (_, Err(failure)) => self.remove_candidate(failure),
             }
-            self.candidates.remove(0);
             self.select_peer()?;
         }
         Ok(false)
@@ -233,6 +297,9 @@ impl<F: FileSystem> StorageNode<F> {
             peer_digests,
             confirmed_count: 0,
             has_difference: false,
+            may_be_last_copy: false,
+            delayed_peers: BTreeSet::new(),
+            lagging_peers: BTreeSet::new(),
         };
         let mut attempt_count = 0;
         while let Some(target) = targets.first().filter(|_| !writer.is_cancelled) {
@@ -261,7 +328,7 @@ impl<F: FileSystem> StorageNode<F> {
     ) -> Result<(), ReadError> {
         let mut replica = self.lock_replica();
         let scan = self.admit_scan(&mut replica, &targets[0], verifier.selection)?;
-        let peers = replica.get_peers(scan.slot).to_vec();
+        let mut peers = replica.get_peers(scan.slot).to_vec();
         if verifier.batch.is_empty() {
             let find_position = |target: &ReadTarget| {
                 let lsn = replica.admit_read(target).ok()?;
@@ -275,7 +342,9 @@ impl<F: FileSystem> StorageNode<F> {
                 .extend(targets.iter().take(MAX_BATCH_SLOT_COUNT).map_while(find_position));
             verifier.requested_slots.clear();
         }
-        let peers = if replica.has_down_peer(scan.slot) { Vec::new() } else { peers };
+        // In this way an operator chooses among replicas that differ.
+        let is_chosen_copy = self.options.accepts_data_loss && replica.has_down_peer(scan.slot);
+        peers.retain(|&peer| !is_chosen_copy && !replica.is_down(peer));
         drop(replica);
         let scan = ScanRequest { max_lsn: verifier.batch[0].1.lsn, ..scan };
         let snapshot = scanner.open_snapshot(&scan).map_err(convert_error)?;

@@ -159,7 +159,7 @@ impl DiskScheduler {
         self.overload_end_time = now + OVERLOAD_DURATION;
     }
 
-    pub fn is_overloaded(&self, now: Time) -> bool {
+    fn is_overloaded(&self, now: Time) -> bool {
         now < self.overload_end_time
     }
 

@@ -18,18 +18,21 @@ use crate::node::PeerReader;
 const MAX_IDLE_CONNECTION_COUNT: usize = 16;
 /// How often a stream that waits for a peer lets its own reader know that it works.
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// A scan waits for one peer for [`PEER_TIMEOUT`] plus this multiple of its own time, so that a slow
-/// disk cannot delay the reads of the other replicas (I11).
+/// If the other peer can be asked, a scan waits for one peer for a hedge delay plus this multiple of
+/// its own time, so that a slow disk cannot delay the reads of the other replicas (I11).
 const MAX_WAIT_FACTOR: u32 = 4;
-/// Replaces [`PEER_TIMEOUT`] in that sum, once per request, if the other peer can be asked.
-const HEDGE_DELAY: Duration = Duration::from_millis(50);
+/// One for each change of peers. After the last, a request waits for as long as its peer responds.
+const HEDGE_DELAYS: [Duration; 3] =
+    [Duration::from_millis(50), Duration::from_millis(200), PEER_TIMEOUT];
+/// A peer that lacks a committed record for longer counts as lagging.
+const MAX_REPLICATION_DELAY: Duration = Duration::from_millis(50);
 /// A peer that has exceeded that time is asked last for this long.
 const SLOW_PEER_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct PeerLink {
     /// Of the last request for the peer's lag, which waits for its disk. From [`PEER_TIMEOUT`] on,
-    /// the peer is not asked for digests.
+    /// the peer is asked for digests only if the other gives no answer.
     pub latency: Duration,
     timeout_time: Option<Instant>,
     idle_connections: Vec<Connection>,
@@ -51,7 +54,8 @@ pub(super) struct PeerStreams<'a> {
     streams: BTreeMap<NodeId, PeerStream>,
     failed_peers: BTreeSet<NodeId>,
     start_time: Instant,
-    has_hedged: bool,
+    hedge_count: usize,
+    slow_disk_peers: BTreeSet<NodeId>,
     wait_durations: BTreeMap<NodeId, Duration>,
 }
 
@@ -65,14 +69,10 @@ impl<'a> PeerStreams<'a> {
             streams,
             failed_peers,
             start_time: Instant::now(),
-            has_hedged: false,
+            hedge_count: 0,
+            slow_disk_peers: BTreeSet::new(),
             wait_durations,
         }
-    }
-
-    fn is_available(&self, peer: NodeId) -> bool {
-        let latency = self.server.peer_links.lock().get(&peer).map(|link| link.latency);
-        !self.failed_peers.contains(&peer) && latency < Some(PEER_TIMEOUT)
     }
 
     fn get_remaining_wait(&self, peer: NodeId, min_wait: Duration) -> Duration {
@@ -116,7 +116,8 @@ impl<'a> PeerStreams<'a> {
         exchange(self.server.connect_to_peer(peer, Service::Read).await?).await
     }
 
-    async fn receive_response(&self, peer: NodeId, stream: &mut PeerStream) -> io::Result<()> {
+    /// Returns whether the peer reports a slow disk, and has more to read.
+    async fn receive_response(&self, peer: NodeId, stream: &mut PeerStream) -> io::Result<bool> {
         let (connection, response) = match stream.request.take() {
             Some(request) => self.start_stream(&request).await?,
             None => {
@@ -126,19 +127,16 @@ impl<'a> PeerStreams<'a> {
                 (connection, response)
             }
         };
-        if response.is_disk_slow {
-            return Err(io::ErrorKind::TimedOut.into());
-        }
         stream.items = response.items.into_iter();
         if !response.is_last {
             stream.connection = Some(connection);
-            return Ok(());
+            return Ok(response.is_disk_slow);
         }
         let mut links = self.server.peer_links.lock();
         let connections = &mut links.entry(peer).or_default().idle_connections;
         connections.push(connection);
         connections.truncate(MAX_IDLE_CONNECTION_COUNT);
-        Ok(())
+        Ok(false)
     }
 }
 
@@ -152,9 +150,18 @@ impl PeerReader for PeerStreams<'_> {
         });
     }
 
+    fn is_available(&self, peer: NodeId) -> bool {
+        let latency = self.server.peer_links.lock().get(&peer).map(|link| link.latency);
+        !self.failed_peers.contains(&peer) && latency < Some(PEER_TIMEOUT)
+    }
+
+    fn wait_for_replication(&self) {
+        std::thread::sleep(MAX_REPLICATION_DELAY);
+    }
+
     fn send_request(&mut self, peer: NodeId, operation: ReadOperation) {
         self.streams.remove(&peer);
-        if self.is_available(peer) {
+        if !self.failed_peers.contains(&peer) {
             let request =
                 ReadRequest { request_id: 0, storage_node: peer, class: self.class, operation };
             let stream =
@@ -166,17 +173,24 @@ impl PeerReader for PeerStreams<'_> {
     fn receive_item(&mut self, peer: NodeId, alternative: Option<NodeId>) -> Option<ReadItem> {
         let mut stream = self.streams.remove(&peer)?;
         while stream.items.len() == 0 {
-            let can_hedge =
-                !self.has_hedged && alternative.is_some_and(|other| self.is_available(other));
-            let min_wait = if can_hedge { HEDGE_DELAY } else { PEER_TIMEOUT };
-            let (wait_start, max_wait) = (Instant::now(), self.get_remaining_wait(peer, min_wait));
+            let alternative = alternative.filter(|&other| {
+                self.is_available(other) && !self.slow_disk_peers.contains(&other)
+            });
+            let hedge_delay = alternative.and(HEDGE_DELAYS.get(self.hedge_count));
+            let (wait_start, can_hedge) = (Instant::now(), hedge_delay.is_some());
+            let max_wait =
+                hedge_delay.map_or(Duration::MAX, |&delay| self.get_remaining_wait(peer, delay));
             let exchange = self.receive_response(peer, &mut stream);
-            let result = self.wait_for_peer(async { timeout(max_wait, exchange).await? });
+            let mut result = self.wait_for_peer(async { timeout(max_wait, exchange).await? });
             *self.wait_durations.entry(peer).or_default() += wait_start.elapsed();
+            if can_hedge && matches!(result, Ok(true)) {
+                self.slow_disk_peers.insert(peer);
+                result = Err(io::ErrorKind::TimedOut.into());
+            }
             if let Err(error) = result {
                 tracing::debug!(%peer, %error, "a peer cannot confirm a scan");
                 let is_late = error.kind() == io::ErrorKind::TimedOut;
-                self.has_hedged |= is_late;
+                self.hedge_count += usize::from(is_late);
                 self.failed_peers.extend((!is_late || !can_hedge).then_some(peer));
                 if is_late {
                     let mut links = self.server.peer_links.lock();

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tercet_cluster::CONFIRMED_READ_VERSION;
 use tercet_engine::Pacer;
 use tercet_engine::fs::count_slow_reads;
-use tercet_log::message::{ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse};
+use tercet_log::message::{ReadItem, ReadOperation, ReadRequest, ReadResponse};
 use tercet_net::clock::read_wall_clock_ms;
 use tercet_net::{Connection, Receiver, Sender, Service};
 use tokio::sync::{Semaphore, mpsc};
@@ -109,19 +109,6 @@ fn serve_stream(server: Arc<Server>, request: &ReadRequest, responses: mpsc::Sen
         return;
     }
     let ReadRequest { request_id, class, .. } = *request;
-    // While fetches are refused, a second read of each key would prolong the outage.
-    let is_overloaded = server.disk.lock_scheduler().is_overloaded(read_clock());
-    if is_overloaded && let ReadOperation::ReadDigests { positions, .. } = &request.operation {
-        let refuse_slot = |&(slot, _)| ReadItem::Failed { slot, error: ReadError::Overloaded };
-        let items = positions.iter().map(refuse_slot).collect();
-        _ = responses.blocking_send(ReadResponse {
-            request_id,
-            items,
-            is_last: true,
-            is_disk_slow: false,
-        });
-        return;
-    }
     let last_send_time = Arc::new(Mutex::new(Instant::now()));
     // The thread's earlier streams can be of any age.
     let initial_count = count_slow_reads();

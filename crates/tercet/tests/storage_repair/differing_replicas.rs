@@ -1,10 +1,10 @@
 //! Replicas whose contents differ under valid checksums, as after a fault of a machine's memory.
 
 use crc_fast::crc32_iscsi;
+use tercet_data::effect::{Effect, EffectEncoder};
 use tercet_log::message::{ReadItem, ReadOperation, ReadTarget};
 use tercet_log::{HashRange, Record, Slot};
 use tercet_net::Service;
-use tercet_testkit::expect_known_failure;
 
 use super::*;
 use crate::wire::WireClient;
@@ -22,11 +22,11 @@ fn find_first_segment(cluster: &Cluster, node: NodeIndex) -> PathBuf {
 }
 
 /// Replaces the first byte of `text` in the stopped node's WAL, and corrects both checksums.
-fn change_records(cluster: &Cluster, node: NodeIndex, text: &str, new_byte: u8) {
+fn change_records(cluster: &Cluster, node: NodeIndex, text: &[u8], new_byte: u8) {
     let path = find_first_segment(cluster, node);
     let mut data = fs::read(&path).unwrap();
-    assert!(find_bytes(&data, text.as_bytes()).is_some(), "{path:?} lacks {text}");
-    while let Some(offset) = find_bytes(&data, text.as_bytes()) {
+    assert!(find_bytes(&data, text).is_some(), "{path:?} lacks {}", text.escape_ascii());
+    while let Some(offset) = find_bytes(&data, text) {
         let read_u32 = |index: usize| u32::from_le_bytes(data[index..][..4].try_into().unwrap());
         let frame = data[..offset].windows(4).rposition(|window| window == b"TCTW").unwrap();
         let frame_end = frame + FRAME_HEADER_LENGTH + read_u32(frame + 24) as usize;
@@ -53,7 +53,16 @@ fn start_changed_cluster(
     new_bytes: &[u8],
     has_scrubber: bool,
 ) -> (Cluster, Vec<NodeIndex>) {
-    let mut cluster = Cluster::builder().threads(1).compute_nodes(1).start();
+    let cluster = Cluster::builder().threads(1).compute_nodes(1).start();
+    change_cluster(cluster, text.as_bytes(), new_bytes, has_scrubber)
+}
+
+fn change_cluster(
+    mut cluster: Cluster,
+    text: &[u8],
+    new_bytes: &[u8],
+    has_scrubber: bool,
+) -> (Cluster, Vec<NodeIndex>) {
     let mut client = cluster.connect();
     for command in [
         "SET gold 1000-coins",
@@ -132,19 +141,74 @@ fn three_differing_replicas_are_not_served_before_the_scrubber_runs() {
     assert!(reply.as_error().is_some(), "{reply:?}");
 }
 
+fn kill_until_recorded(cluster: &mut Cluster, node: NodeIndex) {
+    cluster.kill(node);
+    let wire = WireClient::connect(cluster);
+    wait_until("the node is recorded as down", DEFAULT_TIMEOUT, || {
+        wire.read_topology().storage_nodes.values().any(|node| node.is_down)
+    });
+}
+
 #[test]
 fn difference_is_not_served_while_a_zone_is_down() {
     let (mut cluster, nodes) = start_changed_cluster("1000-coins", b"98", false);
     nodes.iter().for_each(|&node| wait_until_ready(&cluster, node));
-    cluster.kill(nodes[2]);
-    let wire = WireClient::connect(&cluster);
-    wait_until("the node is recorded as down", DEFAULT_TIMEOUT, || {
-        wire.read_topology().storage_nodes.values().any(|node| node.is_down)
-    });
+    kill_until_recorded(&mut cluster, nodes[2]);
+    let assert_refusal = |cluster: &mut Cluster| {
+        restart_compute_node(cluster);
+        let reply = cluster.connect().connect_to_owner("gold").unwrap().call(["GET", "gold"]);
+        assert!(reply.as_error().is_some(), "{reply:?}");
+    };
+    assert_refusal(&mut cluster);
+    // Only one of the two replicas then knows of the difference.
+    wait_for_metric(&cluster, nodes[1], "corrupt_slots", 1);
+    cluster.restart(nodes[0]);
+    wait_until_ready(&cluster, nodes[0]);
+    assert_refusal(&mut cluster);
+}
+
+/// Follows the runbook.
+#[test]
+fn operator_chooses_one_of_three_differing_replicas() {
+    let (mut cluster, nodes) = start_changed_cluster("1000-coins", b"98", true);
+    nodes.iter().for_each(|&node| wait_for_metric(&cluster, node, "corrupt_slots", 1));
+    cluster.node_mut(nodes[2]).set_flag("--scrub-interval", "6h");
+    kill_until_recorded(&mut cluster, nodes[1]);
+    cluster.node_mut(nodes[2]).argv.push("--accept-data-loss".into());
+    cluster.restart(nodes[2]);
     restart_compute_node(&mut cluster);
-    let reply = cluster.connect().call_until_success(["GET", "gold"]);
-    let is_written_value = reply.as_bytes().is_some_and(|value| value == b"1000-coins");
-    expect_known_failure(is_written_value.then_some(()).ok_or(format!("GET returned {reply:?}")));
+    assert_eq!(cluster.connect().call_until_success(["GET", "gold"]), "1000-coins".into());
+    fs::remove_dir_all(get_data_directory(&cluster, nodes[1])).unwrap();
+    cluster.restart(nodes[1]);
+    wait_for_metric(&cluster, nodes[1], "member_slots", 16_384);
+    wait_until_ready(&cluster, nodes[0]);
+}
+
+/// Writes a key of 2 MB with `command`, which gets a distinct last argument of 10 KB each time.
+fn start_with_large_key(command: &str) -> Cluster {
+    let builder = Cluster::builder().threads(1).compute_nodes(1);
+    let cluster = builder.env("TERCET_MAX_LOAD_RATE", "1MB").start();
+    let mut client = cluster.connect();
+    for index in 0..200 {
+        let element = format!("written-{index}{}", "x".repeat(10_000));
+        client.call_until_success([command, "large", &element]);
+    }
+    cluster
+}
+
+#[test]
+fn differing_deadline_of_an_unloaded_large_key_is_not_served() {
+    const DEADLINE_MS: u64 = 0x7f12_3456_7801;
+    let cluster = start_with_large_key("RPUSH");
+    cluster.connect().call_until_success(["PEXPIREAT", "large", &DEADLINE_MS.to_string()]);
+    let mut effect = Vec::new();
+    EffectEncoder::new(&mut effect, 0, b"").set_deadline(Some(DEADLINE_MS));
+    let encoded = Effect::decode(&effect).unwrap().body;
+    let (mut cluster, nodes) = change_cluster(cluster, encoded, &[encoded[0] + 1], false);
+    nodes.iter().for_each(|&node| wait_until_ready(&cluster, node));
+    restart_compute_node(&mut cluster);
+    let reply = cluster.connect().call_until_success(["PEXPIRETIME", "large"]);
+    assert_eq!(reply.as_integer(), Some(DEADLINE_MS as i64));
 }
 
 #[test]
