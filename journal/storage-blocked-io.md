@@ -7,3 +7,6 @@
 - **Rejected:** recording the node as down. It still commits, and slow syncs in two zones must not look like the loss of a quorum.
 - **Test:** `status_reports_a_blocked_flush`, which blocks the manifest with a file lease.
 - **Cost:** two atomic operations per disk operation.
+
+**Resizing.** Found by a review (model-run). The truncation of removed files and the allocation of a sparse WAL segment were not counted, nor were listings and
+queries of a length. They are now. Test: `status_reports_a_blocked_resize`.

@@ -4,6 +4,7 @@
 //! Tercet calls the vDSO without libc, so the library replaces the vDSO's function with a jump.
 //!
 //! With `DIRECT_READ_DELAY_MS`, it also delays each read of a file that bypasses the page cache.
+//! While `TRUNCATE_BLOCK_FILE` exists, it blocks the truncation of files to a length other than 0.
 
 #![cfg(target_arch = "x86_64")]
 
@@ -80,4 +81,15 @@ pub unsafe extern "C" fn pread64(
     }
     // SAFETY: the caller guarantees that `buffer` is valid.
     unsafe { libc::syscall(libc::SYS_pread64, descriptor, buffer, length, offset) as isize }
+}
+
+// SAFETY: it has the signature and the behaviour of the libc function that it replaces.
+#[unsafe(no_mangle)]
+pub extern "C" fn ftruncate64(descriptor: libc::c_int, length: i64) -> libc::c_int {
+    let path = std::env::var_os("TRUNCATE_BLOCK_FILE").map(std::path::PathBuf::from);
+    while length > 0 && path.as_ref().is_some_and(|path| path.exists()) {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    // SAFETY: the call takes no pointer.
+    unsafe { libc::syscall(libc::SYS_ftruncate, descriptor, length) as libc::c_int }
 }

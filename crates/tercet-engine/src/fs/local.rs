@@ -69,7 +69,8 @@ impl LocalFileSystem {
 
     /// Removed files then keep their blocks until the caller releases them through the queue.
     pub fn enable_release_queue(&mut self) -> Arc<ReleaseQueue> {
-        self.release_queue.get_or_insert_default().clone()
+        let queue = Arc::new(ReleaseQueue::new(self.get_io_tracker()));
+        self.release_queue.get_or_insert(queue).clone()
     }
 
     fn open_with_flags(&self, name: &str, flags: OFlags) -> io::Result<LocalFile> {
@@ -130,6 +131,7 @@ impl FileSystem for LocalFileSystem {
 
     fn open_synchronous(&self, name: &str) -> io::Result<LocalFile> {
         let file = self.open_with_flags(name, OFlags::from_bits_retain(libc::O_DSYNC as u32))?;
+        let _operation = self.io_tracker.start_operation();
         allocate_holes(&self.path.join(name), &file.direct.metadata()?)?;
         Ok(file)
     }
@@ -151,6 +153,7 @@ impl FileSystem for LocalFileSystem {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
+        let _operation = self.io_tracker.start_operation();
         let mut names = Vec::new();
         for entry in fs::read_dir(&self.path)? {
             names.extend(entry?.file_name().into_string());
@@ -212,6 +215,7 @@ impl File for LocalFile {
     }
 
     fn get_length(&self) -> io::Result<u64> {
+        let _operation = self.io_tracker.start_operation();
         Ok(self.direct.metadata()?.len())
     }
 }

@@ -7,11 +7,13 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 
+use super::IoTracker;
 use super::local::measure_available_bytes;
 
 /// With less free space than this, plus a multiple of the queue, files are freed at once.
@@ -19,14 +21,18 @@ const MIN_AVAILABLE_BYTES: u64 = 2 << 30;
 const AVAILABLE_BYTES_PER_QUEUED_BYTE: u64 = 4;
 
 /// Files that have no name any more. If the process ends, the kernel frees them.
-#[derive(Default)]
 pub struct ReleaseQueue {
     /// Each file with its length.
     files: Mutex<VecDeque<(File, u64)>>,
     queued_bytes: AtomicU64,
+    io_tracker: Arc<IoTracker>,
 }
 
 impl ReleaseQueue {
+    pub(super) fn new(io_tracker: Arc<IoTracker>) -> Self {
+        Self { files: Mutex::default(), queued_bytes: AtomicU64::new(0), io_tracker }
+    }
+
     pub fn get_queued_bytes(&self) -> u64 {
         self.queued_bytes.load(Relaxed)
     }
@@ -43,6 +49,7 @@ impl ReleaseQueue {
 
     /// Shortens the oldest file that nothing reads by `byte_count`. Returns whether there was one.
     pub fn release_bytes(&self, mut byte_count: u64) -> bool {
+        let _operation = self.io_tracker.start_operation();
         let mut has_released = false;
         while byte_count > 0
             && let Some((file, length)) = self.take_unused_file()
