@@ -36,5 +36,3 @@ the second read's work: a load takes 3.7 times the storage CPU, and this benchma
 
 - In each pause, 4 to 16 scans waited 50 to 100 ms before they changed peers. In two of three overloaded pauses, one recovery scan waited 1 s for its last candidate.
 - With `--cold`, 95 fetches had one answer and waited 50 to 100 ms before they asked the third replica. Confirmations share the hedge budget.
-- If one replica has just become silent and another answers `Behind` once, a fetch with the third's answer does not ask the lagging one again.
-  It completes unconfirmed after 530 ms of simulated time. No benchmark run showed this.

@@ -15,7 +15,7 @@ verifies them, and the process exits on a mismatch, so that recovery reads the W
 
 **Reads before the scrubber's pass.** An owner's checksum cannot cover them, since each replica folds records into values by itself. So a second replica confirms each key. Both read at one LSN,
 which the memtable allows until it is flushed. A compute node compares two fetches. A storage node compares a stream with a peer's digests, which also covers backups and snapshots.
-Tests: `differing_replica_is_outvoted_and_repaired_without_the_scrubber`, `three_differing_replicas_are_not_served_before_the_scrubber_runs`, `answer_needs_a_second_replica_unless_none_responds`.
+Tests: `differing_replica_is_outvoted_and_repaired_without_the_scrubber`, `three_differing_replicas_are_not_served_before_the_scrubber_runs`, `answer_needs_a_second_replica`.
 
 | One compute node and three storage nodes on 32 idle cores and one disk, medians of three | Before | After |
 |---|---|---|
@@ -27,10 +27,23 @@ Tests: `differing_replica_is_outvoted_and_repaired_without_the_scrubber`, `three
 | Loading a stream of 2.4M entries, s (growth of the two busiest storage nodes, MiB) | 1.1 (313, 27) | 1.3 (672, 543) |
 
 **Regression.** An independent review (model-run) found that a load waited 1 s for a stalled peer before it asked the healthy one. It now changes peers after 50 ms plus four times its own
-time: `scan_does_not_wait_for_a_paused_peer`. If that other peer lags, the slot is then read unconfirmed.
+time: `scan_does_not_wait_for_a_paused_peer`.
 
-**Not fixed.** With a zone down or overloaded disks, a second read would halve the capacity that cold slots need, so there is none: `difference_is_not_served_while_a_zone_is_down`.
-A large key is confirmed at its end, which a reader of only its type, deadline or first members does not await.
+**Exemptions removed.** One replica used to suffice while a zone was down, a peer was late, or disks were overloaded. Now a read waits or fails, unless another replica says that it lacks the data.
+
+| Case | Change | Test |
+|---|---|---|
+| A zone is down | The other two confirm each other. A disputed replica says so, and its refusal does not count as a lack of data | `difference_is_not_served_while_a_zone_is_down` |
+| Overload | A fetch needs room at two replicas, and a peer always computes digests | `answer_is_not_used_if_the_second_replica_is_overloaded_or_disputed` |
+| One replica is silent, and another briefly behind | That one is asked again | `replica_that_was_behind_is_asked_again_for_a_confirmation` |
+| A reader needs only a large key's type and deadline | They have a digest of their own, ahead of the key's | `differing_deadline_of_an_unloaded_large_key_is_not_served` |
+| A reader needs only its first members | It reads their range again, to its end | None |
+
+The runbook's choice among three copies relied on the first exemption, and now needs `--accept-data-loss`. Its test, `operator_chooses_one_of_three_differing_replicas`, showed that the procedure never
+finished: a disputed slot counted as lagging, which postponed the replacement of the emptied node.
+
+**Not fixed.** The only usable replica is served unconfirmed, since nothing can be compared with it. Refusing it would stop every takeover beside a witness, and every rebuild while a zone is down:
+`only_usable_replica_is_not_served_if_it_differs`.
 
 **Failed attempt.** Each fence made the slot disputed until a peer's digest matched, without a rate limit. The changed value was then refused instead of served. But a digest reads the
 whole slot: the first GET after a takeover took 3.6 s with 2M keys of 100 bytes in the slot and 13.2 s with 8M, against 0.3 s (one run each, development build, busy machine). So every large slot would miss

@@ -278,9 +278,12 @@ impl<F: FileSystem> StorageNode<F> {
             is_disk_stalled: self.is_disk_stalled(now),
             stale_slot_count: status.replica.stale_slot_count
                 + status.replica.unverified_slot_count,
+            // A lagging slot postpones a replica change, which may be what resolves a dispute.
             lagging_slot_count: status.replica.lagging_slot_count
-                + status.replica.corrupt_slot_count,
-            digest_mismatch_count: status.digest_mismatch_count,
+                + status.replica.corrupt_slot_count
+                - status.replica.disputed_slot_count,
+            digest_mismatch_count: (status.digest_mismatch_count)
+                .max(status.replica.disputed_slot_count.into()),
             learner_ready: status.replica.ready_learner_slots,
             proven_slot_count: status.replica.proven_slot_count,
             has_blocked_io: false,

@@ -5,6 +5,7 @@ use tercet_data::effect::{Effect, EffectEncoder};
 use tercet_log::message::{ReadItem, ReadOperation, ReadTarget};
 use tercet_log::{HashRange, Record, Slot};
 use tercet_net::Service;
+use tercet_testkit::expect_known_failure;
 
 use super::*;
 use crate::wire::WireClient;
@@ -163,8 +164,25 @@ fn difference_is_not_served_while_a_zone_is_down() {
     // Only one of the two replicas then knows of the difference.
     wait_for_metric(&cluster, nodes[1], "corrupt_slots", 1);
     cluster.restart(nodes[0]);
-    wait_until_ready(&cluster, nodes[0]);
+    cluster.connect().call_until_success(["SET", "other", "1"]);
     assert_refusal(&mut cluster);
+}
+
+#[test]
+fn only_usable_replica_is_not_served_if_it_differs() {
+    let (mut cluster, nodes) = start_changed_cluster("1000-coins", b"9", false);
+    nodes.iter().for_each(|&node| wait_until_ready(&cluster, node));
+    cluster.kill(nodes[1]);
+    cluster.connect().call_until_success(["SET", "{gold}missed", "1"]);
+    cluster.connect().call_until_success(["SET", "{gold}missed", "2"]);
+    // Without an owner, the restarted node does not catch up.
+    cluster.kill_nodes(&[cluster.find_nodes(Role::Compute)[0], nodes[2]]);
+    cluster.restart(nodes[1]);
+    let effects = wait_for_value("a scan succeeds", DEFAULT_TIMEOUT, || {
+        Some(scan_slot(&cluster, nodes[0])).filter(|effects| !effects.is_empty())
+    });
+    let symptom = find_bytes(&effects, b"9000-coins").map(|_| "the changed value was read".into());
+    expect_known_failure(symptom.map_or(Ok(()), Err));
 }
 
 /// Follows the runbook.
