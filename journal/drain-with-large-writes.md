@@ -12,6 +12,4 @@
 - **Cost.** Reads of the slot wait for its record too. `ComputeReport` has a new field, which an earlier leader ignores.
 - **Limits.** A record has 8 s and a transaction 60 s. An evacuation still fences its slow owner after 1 s. A large key that was written just
   before the release may have to be loaded by the target, and gets TRYAGAIN if that takes over 150 ms.
-- **Open.** Independent testing of this fix (model-run) sent 200 writes of 410 KiB over links of 8 MB/s. None failed, against 142 before, but idle slots
-  waited 5 s instead of 1.4 s (`drain_does_not_delay_idle_slots_while_many_others_commit`). Each released range becomes a claim with its own lease, and
-  checking a grant takes time in the square of their number. 40 claims had no measurable cost; more were not tried.
+- **Regression.** [Idle slots waited](drain-holds-idle-slots.md) for over 32 others.

@@ -12,7 +12,7 @@ use tercet_cluster::{Placement, SlotMap};
 use tercet_controller_client::ControllerClient;
 use tercet_log::{LEASE_DURATION, Slot, SlotRange, Time};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::replication::{CommitError, Replicator, SlotLog, SlotStatus, read_time};
 use crate::slot_store::SlotStore;
@@ -22,6 +22,7 @@ const BATCH_TIMEOUT: Duration = Duration::from_millis(250);
 /// Each slot that a batch omits splits a range of the slot map. If more are not ready, the links or
 /// disks are slow, which would delay the next claim too.
 const MAX_REMAINING_SLOT_COUNT: usize = 32;
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A handoff waits no longer for a command that can be undone.
 const COMMAND_TIMEOUT: Duration = Duration::from_millis(500);
 /// A planned change waits no longer for any other command, and becomes a takeover.
@@ -69,6 +70,33 @@ pub(super) struct Drain {
 impl Drain {
     pub fn is_complete(&self) -> bool {
         self.pending_holds.is_empty() && self.held_logs.is_empty()
+    }
+
+    /// Whether large records would keep all of `logs` from being released if they were held now.
+    pub fn must_postpone_holds(&self, logs: &[Arc<SlotLog>]) -> bool {
+        let topology = self.controller.get_topology();
+        // The controller does not wait for a node that it evacuates.
+        let can_wait = |placement: &Placement| {
+            let owner = placement
+                .advertised_owner
+                .and_then(|owner| topology.compute_nodes.get(&owner.node));
+            placement.is_change_planned() && owner.is_some_and(|node| !node.is_degraded)
+        };
+        logs.iter().filter(|log| log.has_large_record()).count() > MAX_REMAINING_SLOT_COUNT
+            && self.start_time.elapsed() < PLANNED_DRAIN_TIMEOUT
+            && logs.iter().all(|log| topology.slots.get(log.slot()).is_some_and(can_wait))
+    }
+
+    /// Lets the large records of `logs` commit, while all slots are served. It does not wait for
+    /// later records, which may never end.
+    pub async fn wait_for_large_records(&mut self, logs: &[Arc<SlotLog>]) {
+        let mut logs = logs.to_vec();
+        self.set_delayed(true);
+        while self.must_postpone_holds(&logs) {
+            logs.retain(|log| log.has_large_record());
+            sleep(POLL_INTERVAL).await;
+        }
+        self.start_time = Instant::now();
     }
 
     /// Returns the logs that it has released. Call it until [`Self::is_complete`].

@@ -35,6 +35,8 @@ enum OperationResult {
 }
 
 enum TaskResult {
+    /// The drain can now hold the slots of these logs.
+    Postponed(Drain, Vec<Arc<SlotLog>>),
     /// The drain has released these logs.
     Drained(Drain, Vec<Arc<SlotLog>>),
     /// The last record of an abandoned table has committed, or its slot is fenced.
@@ -197,6 +199,7 @@ impl Manager {
 
     fn handle_task_result(&mut self, result: TaskResult) {
         match result {
+            TaskResult::Postponed(drain, logs) => self.hold_slots(drain, logs),
             TaskResult::Drained(drain, logs) => {
                 if !drain.is_complete() {
                     self.spawn_drain_batch(drain);
@@ -273,28 +276,40 @@ impl Manager {
     }
 
     fn start_drain(&mut self, range: SlotRange) {
-        let mut pending_holds = Vec::new();
-        for slot in range.iter() {
-            let (slots, (sender, receiver)) = (self.slots.clone(), oneshot::channel::<()>());
-            let hold = async move {
-                slots.hold_slot(slot).await;
-                drop(sender);
-                OperationResult::Held
-            };
-            self.operations.push(slot, hold.boxed());
-            pending_holds.push((self.logs[&slot].clone(), receiver));
-        }
-        self.spawn_drain_batch(Drain {
+        let logs = Vec::from_iter(range.iter().map(|slot| self.logs[&slot].clone()));
+        let mut drain = Drain {
             controller: self.controller.clone(),
             replicator: self.replicator.clone(),
             slots: self.slots.clone(),
             delays: self.release_delays.clone(),
             start_time: Instant::now(),
             initial_placements: self.controller.get_topology().slots.clone(),
-            pending_holds,
+            pending_holds: Vec::new(),
             held_logs: Vec::new(),
             is_delayed: false,
+        };
+        if !drain.must_postpone_holds(&logs) {
+            return self.hold_slots(drain, logs);
+        }
+        self.tasks.spawn(async move {
+            drain.wait_for_large_records(&logs).await;
+            TaskResult::Postponed(drain, logs)
         });
+    }
+
+    fn hold_slots(&mut self, mut drain: Drain, logs: Vec<Arc<SlotLog>>) {
+        for log in logs {
+            let (slots, (sender, receiver)) = (self.slots.clone(), oneshot::channel::<()>());
+            let slot = log.slot();
+            let hold = async move {
+                slots.hold_slot(slot).await;
+                drop(sender);
+                OperationResult::Held
+            };
+            self.operations.push(slot, hold.boxed());
+            drain.pending_holds.push((log, receiver));
+        }
+        self.spawn_drain_batch(drain);
     }
 
     fn spawn_drain_batch(&mut self, mut drain: Drain) {

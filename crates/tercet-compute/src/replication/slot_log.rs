@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::task::{Poll, Waker, ready};
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tercet_log::lease_holder::{ClockOffset, ClockReading};
 use tercet_log::message::{MAX_UNCHECKED_RECORD_LENGTH, SlotProgress};
-use tercet_log::writer::{COMMIT_TIMEOUT, MAX_SLOT_CHARGE_BYTES, SlotStatus};
+use tercet_log::writer::{COMMIT_TIMEOUT, FRAGMENT_LENGTH, MAX_SLOT_CHARGE_BYTES, SlotStatus};
 use tercet_log::{Epoch, Lsn, Record, RecordHeader, RecordKind, Slot, Time};
 use tercet_prefetch::PrefetchQueue;
 use tokio::sync::OwnedSemaphorePermit;
@@ -52,6 +52,9 @@ pub struct SlotLog {
     last_chunk_lsn: AtomicU64,
     /// The bytes appended since `last_chunk_lsn`.
     open_chunk_bytes: AtomicUsize,
+    /// The last record that travels in fragments.
+    last_large_lsn: AtomicU64,
+    is_awaiting_permit: AtomicBool,
     gate: Arc<CapacityGate>,
     waiters: Mutex<SmallVec<[(Lsn, Waker); 1]>>,
     lease: Arc<SharedLease>,
@@ -77,6 +80,8 @@ impl SlotLog {
             blocking_lsn: AtomicU64::new(0),
             last_chunk_lsn: AtomicU64::new(0),
             open_chunk_bytes: AtomicUsize::new(0),
+            last_large_lsn: AtomicU64::new(0),
+            is_awaiting_permit: AtomicBool::new(false),
             gate,
             waiters: Mutex::default(),
             lease,
@@ -118,6 +123,8 @@ impl SlotLog {
     /// Waits until a large record of `length` bytes would not congest the replica set. Hold the
     /// permit until the record has committed or timed out.
     pub async fn acquire_record_permit(&self, length: usize) -> OwnedSemaphorePermit {
+        self.is_awaiting_permit.store(true, Relaxed);
+        scopeguard::defer!(self.is_awaiting_permit.store(false, Relaxed));
         let permit = self.gate.acquire_record_permit(length).await;
         // This node's share of the disks is free again once its other large records have committed.
         let start_time = Instant::now();
@@ -130,6 +137,13 @@ impl SlotLog {
             sleep(DISK_SPACE_POLL_INTERVAL).await;
         }
         permit
+    }
+
+    /// Whether a record that travels in fragments is committing, or waits to be appended.
+    pub fn has_large_record(&self) -> bool {
+        (self.commit_lsn() < self.last_large_lsn.load(Relaxed)
+            || self.is_awaiting_permit.load(Relaxed))
+            && !matches!(self.status(), SlotStatus::Fenced | SlotStatus::Stalled)
     }
 
     /// Whether the replicas' disks have no room for a record of `length` bytes. A script can add
@@ -194,6 +208,9 @@ impl SlotLog {
 
     #[inline]
     fn count_appended_bytes(&self, lsn: Lsn, length: usize) {
+        if length > FRAGMENT_LENGTH {
+            self.last_large_lsn.store(lsn, Relaxed);
+        }
         let mut chunk_bytes = self.open_chunk_bytes.load(Relaxed) + length;
         if chunk_bytes >= CHUNK_BYTES {
             let previous_lsn = self.last_chunk_lsn.swap(lsn, Relaxed);

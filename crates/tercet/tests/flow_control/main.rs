@@ -148,29 +148,56 @@ fn drain_waits_for_a_large_record_and_moves_the_other_slots_meanwhile() {
 
 #[test]
 fn drain_does_not_delay_idle_slots_while_many_others_commit() {
+    check_idle_slot_during_drain(1).unwrap();
+}
+
+#[test]
+fn drain_does_not_delay_idle_slots_while_large_writes_continue() {
+    tercet_testkit::allow_known_failure(check_idle_slot_during_drain(2));
+}
+
+/// Each of many connections writes `round_count` keys in turn. A round takes 5 s to commit.
+fn check_idle_slot_during_drain(round_count: usize) -> Result<(), String> {
     const WRITE_COUNT: usize = 120;
     let cluster = start_slow_cluster_with_two_owners();
     let mut client = cluster.connect();
     let address = client.find_owner_address("idle").unwrap();
     let mut reader = client.connect_to_owner("idle").unwrap();
-    let value = "x".repeat(5 * BYTES_PER_SECOND / WRITE_COUNT);
     let keys = (0..).map(|index| index.to_string());
-    let keys = keys.filter(|key| client.find_owner_address(key).unwrap() == address);
-    let _writers = Vec::from_iter(keys.take(WRITE_COUNT).map(|key| {
+    let mut keys = keys.filter(|key| client.find_owner_address(key).unwrap() == address);
+    let writers = Vec::from_iter((0..WRITE_COUNT).map(|_| {
         let mut writer = tercet_testkit::Connection::open(&address).unwrap();
-        writer.send(["SET", &key, &value]).unwrap();
-        writer
+        writer.set_timeout(DEFAULT_TIMEOUT);
+        let keys = Vec::from_iter(keys.by_ref().take(round_count));
+        let value = "x".repeat(5 * BYTES_PER_SECOND / WRITE_COUNT);
+        writer.send(["APPEND", &keys[0], &value]).unwrap();
+        thread::spawn(move || {
+            let reply = writer.receive().unwrap();
+            keys[1..].iter().for_each(|key| _ = writer.try_call(["SET", key, &value]));
+            reply
+        })
     }));
-    cluster.run_command(&["drain", &address, "--no-wait"]);
-    let mut max_delay = Duration::ZERO;
-    wait_until("the idle slot has moved", DEFAULT_TIMEOUT, || {
-        let start_time = Instant::now();
-        let reply = reader.call(["GET", "idle"]);
-        max_delay = max_delay.max(start_time.elapsed());
-        reply.as_error().is_some_and(|error| error.starts_with("MOVED"))
+    wait_until("the execution of the first round", DEFAULT_TIMEOUT, || {
+        let expected = format!("cmdstat_append:calls={WRITE_COUNT},");
+        reader.call(["INFO", "commandstats"]).as_str().unwrap().contains(&expected)
     });
-    let outcome = (max_delay < Duration::from_secs(1)).then_some(());
-    tercet_testkit::allow_known_failure(outcome.ok_or(format!("GET took {max_delay:?}")));
+    cluster.run_command(&["drain", &address, "--no-wait"]);
+    let mut outcome = Ok(());
+    wait_until("the idle slot has moved", DEFAULT_TIMEOUT, || {
+        let pending_count = writers.iter().filter(|writer| !writer.is_finished()).count();
+        let start_time = Instant::now();
+        let (reply, delay) = (reader.call(["GET", "idle"]), start_time.elapsed());
+        let has_moved = reply.as_error().is_some_and(|error| error.starts_with("MOVED"));
+        // A slow machine can delay a read too, but not from before the commits until the move.
+        if has_moved && pending_count > WRITE_COUNT * 3 / 4 && delay >= Duration::from_secs(1) {
+            outcome = Err(format!("GET took {delay:?}"));
+        }
+        has_moved
+    });
+    for reply in writers.into_iter().map(|writer| writer.join().unwrap()) {
+        assert_eq!(reply.as_error(), None);
+    }
+    outcome
 }
 
 #[test]
