@@ -8,4 +8,4 @@ Found by independent testing of residency (model-run). A handoff's target reache
 
 **Test.** `handoff_loads_only_the_large_keys_that_fit`, `demanded_keys_are_built_within_their_budget`
 
-**Open.** A key is resident whole or not at all, so one that exceeds the limit still takes its full size: after a command on one member, or when the name of a hash with field deadlines is read (`one_field_of_an_oversized_hash_is_read_within_the_limit`, expected to fail). Skipping that load needs partial entries that are counted, evicted and expired without it.
+A single key above the limit has [its own entry](oversized-key.md).

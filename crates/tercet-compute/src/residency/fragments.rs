@@ -69,7 +69,7 @@ impl ResidencyManager {
     }
 
     /// Whether any field of a hash has a deadline.
-    async fn find_field_deadline(
+    pub(super) async fn find_field_deadline(
         self: &Arc<Self>,
         target: ReadTarget,
         key: Bytes,
@@ -165,11 +165,10 @@ impl ResidencyManager {
         let (manager, result) = (self.clone(), read.clone());
         self.loader_runtime.spawn(async move {
             if let Some(fragment) = result.await {
-                // The unknown fields of a hash can expire only once it is loaded.
                 if let (Some(ValueType::Hash), Some(bytes)) =
                     (fragment.value_type(), estimated_bytes)
                 {
-                    drop(manager.demand_key(slot, id.0.key(), bytes));
+                    manager.load_hash_for_expiry(slot, id.0.key(), bytes);
                 }
                 let install = |table: &mut SlotTable| table.install_member(&id.0, &id.1, &fragment);
                 manager.slots.with_table(slot, install).await;

@@ -28,6 +28,7 @@ const MAX_EXPECTED_LOAD_TIME: Duration = Duration::from_millis(150);
 /// What one stream reads and builds, in bytes per second.
 const EXPECTED_LOAD_RATE: u64 = 100_000_000;
 const LOAD_TIMEOUT: Duration = Duration::from_secs(2);
+const OVERSIZED_LOAD_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_FETCHED_MEMBERS: usize = 1024;
 /// Building a larger key would hold up the event loop.
 const MAX_INLINE_BUILD_BYTES: usize = 64 << 10;
@@ -87,6 +88,11 @@ impl ResidencyManager {
         {
             self.slots.with_table(*slot, |table| install_members(table, ticket, &fragments)).await;
             return Ok(());
+        }
+        if self.is_oversized(estimated_bytes) {
+            // A repeated command would not find the key resident.
+            let load = self.load_large_key(fetch, estimated_bytes);
+            return timeout(OVERSIZED_LOAD_TIMEOUT, load).await.or(Err(FetchError::Unavailable));
         }
         if !self.is_load_short(estimated_bytes, 1) {
             return Err(FetchError::Overloaded);
@@ -298,16 +304,16 @@ impl ResidencyManager {
             Ok(FetchedKey::Small(loaded)) => {
                 self.slots.with_table(slot, |table| table.install_key(ticket, loaded)).await;
             }
+            Ok(FetchedKey::Large { estimated_bytes }) if self.is_oversized(estimated_bytes) => {
+                self.slots.with_table(slot, |table| table.allow_partial_eviction(ticket)).await;
+                return Progress::Large { estimated_bytes };
+            }
             Ok(FetchedKey::Large { estimated_bytes }) if !fetch.needs_value.get() => {
                 return Progress::Large { estimated_bytes };
             }
             Ok(FetchedKey::Large { estimated_bytes }) => {
                 fetch.set_progress(Progress::Large { estimated_bytes });
-                _ = self.demand_key(slot, ticket.key(), estimated_bytes).await;
-                let get_residency = |table: &mut SlotTable| table.get_residency(ticket.key());
-                if self.slots.with_table(slot, get_residency).await == Some(Residency::Resident) {
-                    self.record_large_load(slot, ticket.key(), estimated_bytes, fetch.start_time);
-                }
+                self.load_large_key(fetch, estimated_bytes).await;
             }
             Err(error) => {
                 if !fetch.is_ticket_shared {
@@ -317,6 +323,15 @@ impl ResidencyManager {
             }
         }
         Progress::Finished(Ok(()))
+    }
+
+    async fn load_large_key(&self, fetch: &KeyFetch, estimated_bytes: u64) {
+        let (slot, key) = (fetch.slot, fetch.ticket.key());
+        _ = self.demand_key(slot, key, estimated_bytes).await;
+        let get_residency = |table: &mut SlotTable| table.get_residency(key);
+        if self.slots.with_table(slot, get_residency).await == Some(Residency::Resident) {
+            self.record_large_load(slot, key, estimated_bytes, fetch.start_time);
+        }
     }
 
     /// Fetches the parts of a large key that contain `members`. Returns `None` if the key must be
@@ -353,7 +368,15 @@ impl ResidencyManager {
             .await;
             Ok((member, result.ok().flatten().ok_or(FetchError::Unavailable)?))
         };
-        try_join_all(members.iter().map(fetch_member)).await.map(Some)
+        let fragments: Fragments = try_join_all(members.iter().map(fetch_member)).await?;
+        // A hash with field deadlines keeps no name, and a partial one has been searched.
+        if let Some(bytes) = estimated_bytes.filter(|&bytes| self.is_oversized(bytes))
+            && has_members.is_none()
+            && fragments[0].1.value_type() == Some(ValueType::Hash)
+        {
+            self.load_hash_for_expiry(slot, key, bytes);
+        }
+        Ok(Some(fragments))
     }
 
     /// The caller has the key's ticket, so that `min_lsn` covers the key's last write.

@@ -10,6 +10,7 @@ mod keys;
 mod link_monitor;
 mod memory;
 mod metrics;
+mod oversized_keys;
 mod range_reader;
 mod reader;
 mod reloads;
@@ -45,6 +46,7 @@ pub(crate) use self::key_fetch::KeyFetch;
 use self::link_monitor::{LinkMonitor, monitor_links};
 pub(crate) use self::memory::{MemoryBudget, read_resident_bytes};
 use self::metrics::Metrics;
+use self::oversized_keys::SearchedHashes;
 pub(crate) use self::range_reader::{NameRead, Retention};
 use self::reader::{ReadStream, StorageReader};
 use self::reloads::RecentLoads;
@@ -81,6 +83,7 @@ pub struct ResidencyManager {
     recent_loads: RecentLoads,
     fragment_reads: Mutex<FragmentReads>,
     hash_read_permits: Semaphore,
+    searched_hashes: Mutex<SearchedHashes>,
     /// The owned slots whose first loading has not finished.
     loading_slots: RwLock<BTreeSet<Slot>>,
     loader_runtime: Handle,
@@ -133,6 +136,7 @@ impl ResidencyManager {
             recent_loads: RecentLoads::default(),
             fragment_reads: Mutex::default(),
             hash_read_permits: Semaphore::new(MAX_HASH_READ_COUNT),
+            searched_hashes: Mutex::default(),
             loading_slots: RwLock::default(),
             loader_runtime: Box::leak(Box::new(loaders.build()?)).handle().clone(),
             follower_runtime: spawn_runtime("follower")?,

@@ -108,8 +108,7 @@ impl SlotTable {
         let entry = &self.entries[position];
         let is_scanned = self.scans.contains(key_hash);
         if entry.is_partial() {
-            // Without a ticket, its load was abandoned.
-            if !is_scanned && self.get_fetch_ticket(key).is_none() {
+            if !is_scanned && self.can_evict_partial_key(key_hash, key) {
                 self.revoke_ticket(key_hash, key);
                 self.forget_key(key_hash, position, State::Unverified);
             }

@@ -97,6 +97,8 @@ pub struct SlotTable {
     pub(crate) versions: Versions,
     garbage: Garbage,
     entry_bytes: usize,
+    /// For the members that partial keys are known to lack.
+    absent_member_bytes: usize,
     expiring_key_count: usize,
     deadline_sum_ms: u128,
     expiry: ExpirySchedule,
@@ -125,6 +127,7 @@ impl SlotTable {
             unnamed: None,
             scans: Scans::default(),
             fetches: Fetches::default(),
+            absent_member_bytes: 0,
             eviction_cursor: 0,
             load_time: AccessTime::new(0, 0),
             garbage: Garbage::default(),
@@ -175,6 +178,7 @@ impl SlotTable {
     #[inline]
     pub fn memory_bytes(&self) -> usize {
         self.entry_bytes
+            + self.absent_member_bytes
             + self.entries.heap_bytes()
             + self.unnamed.as_ref().map_or(0, |unnamed| unnamed.heap_bytes())
     }

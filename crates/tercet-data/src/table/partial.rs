@@ -24,6 +24,10 @@ pub(super) struct MemberState {
     absent_members: LargeMap,
     /// A removal was refused because no other live member is known.
     needs_sample: bool,
+    /// Its part of `SlotTable::absent_member_bytes`.
+    pub absent_bytes: usize,
+    /// See [`SlotTable::allow_partial_eviction`].
+    is_evictable: bool,
 }
 
 /// Copies `member` from `source` to `target`, and returns whether `source` has it.
@@ -143,9 +147,29 @@ impl SlotTable {
     }
 
     pub(crate) fn mark_member_absent(&mut self, key_hash: u64, key: &[u8], member: &[u8]) {
-        self.get_member_state_mut(key_hash, key)
-            .absent_members
-            .insert(map::create_pair(member, &[]), None);
+        let state = self.get_member_state_mut(key_hash, key);
+        state.absent_members.insert(map::create_pair(member, &[]), None);
+        let new_bytes = state.absent_members.heap_bytes();
+        let old_bytes = std::mem::replace(&mut state.absent_bytes, new_bytes);
+        self.absent_member_bytes = self.absent_member_bytes + new_bytes - old_bytes;
+    }
+
+    /// For a key that no load is expected to complete. If it is partial, eviction may remove it and
+    /// revoke its ticket, unless [`Self::mark_loading`] was called.
+    pub fn allow_partial_eviction(&mut self, ticket: &FetchTicket) {
+        let placeholder = self.find_placeholder_mut(ticket.key_hash(), ticket.key());
+        if let Some(state) = placeholder.and_then(|placeholder| placeholder.members.as_mut()) {
+            state.is_evictable = true;
+        }
+    }
+
+    pub(super) fn can_evict_partial_key(&self, key_hash: u64, key: &[u8]) -> bool {
+        // Without a ticket, its load was abandoned.
+        self.get_fetch_ticket(key).is_none()
+            || self.find_placeholder(key_hash, key).is_some_and(|placeholder| {
+                !placeholder.is_loading
+                    && placeholder.members.as_ref().is_some_and(|state| state.is_evictable)
+            })
     }
 
     pub(crate) fn request_sample(&mut self, key_hash: u64, key: &[u8]) {
@@ -178,12 +202,17 @@ impl SlotTable {
             let mut entry = Entry::new_empty(key, fragment.value_type(), fragment.deadline_ms());
             convert_to_large(&mut entry, key_hash);
             entry.mark_partial();
+            let is_loading = self.find_placeholder(key_hash, key).is_some_and(|old| old.is_loading);
             self.store_fetched_entry(key_hash, key, self.find(key_hash, key), Some(entry));
             self.insert_placeholder(ticket);
-            let state =
-                MemberState { absent_members: LargeMap::new(key_hash), needs_sample: false };
-            self.find_placeholder_mut(key_hash, key).expect("it was inserted").members =
-                Some(Box::new(state));
+            let state = MemberState {
+                absent_members: LargeMap::new(key_hash),
+                needs_sample: false,
+                absent_bytes: 0,
+                is_evictable: false,
+            };
+            let placeholder = self.find_placeholder_mut(key_hash, key).expect("it was inserted");
+            (placeholder.members, placeholder.is_loading) = (Some(Box::new(state)), is_loading);
         }
         if self.is_member_resident(key, member) {
             return true;

@@ -57,6 +57,7 @@ pub(super) struct Placeholder {
     pub ticket: FetchTicket,
     /// The fetch failed, but the members of a partial key remain known.
     is_cancelled: bool,
+    pub is_loading: bool,
     pub members: Option<Box<MemberState>>,
 }
 
@@ -141,7 +142,9 @@ impl SlotTable {
 
     pub(super) fn insert_placeholder(&mut self, ticket: &FetchTicket) {
         let members = self.revoke_ticket(ticket.key_hash, &ticket.key);
-        let placeholder = Placeholder { ticket: ticket.clone(), is_cancelled: false, members };
+        self.absent_member_bytes += members.as_ref().map_or(0, |state| state.absent_bytes);
+        let placeholder =
+            Placeholder { ticket: ticket.clone(), is_cancelled: false, is_loading: false, members };
         self.fetches
             .insert_unique(ticket.key_hash, placeholder, |placeholder| placeholder.ticket.key_hash);
     }
@@ -154,6 +157,13 @@ impl SlotTable {
 
     pub fn is_ticket_valid(&self, ticket: &FetchTicket) -> bool {
         self.get_fetch_ticket(&ticket.key) == Some(ticket)
+    }
+
+    /// Records that the whole key is being loaded, so that eviction does not revoke `ticket`.
+    pub fn mark_loading(&mut self, ticket: &FetchTicket) {
+        if let Some(placeholder) = self.find_placeholder_mut(ticket.key_hash, &ticket.key) {
+            placeholder.is_loading = true;
+        }
     }
 
     /// Revokes the ticket of a failed fetch, so that another can begin.
@@ -185,7 +195,7 @@ impl SlotTable {
         if self.fetches.is_empty() {
             self.fetches = Fetches::new();
         }
-        placeholder.members
+        placeholder.members.inspect(|state| self.absent_member_bytes -= state.absent_bytes)
     }
 
     /// Makes a fetched key resident. Returns false, and discards it, if `ticket` was revoked.

@@ -255,6 +255,28 @@ fn members_are_removed_and_expire_while_a_large_key_loads() {
 }
 
 #[test]
+fn partial_key_is_evicted_only_if_no_load_will_complete_it() {
+    let mut log = Vec::new();
+    let mut source = SlotTable::new(HASHER);
+    source.begin(1, &mut log).write_hash(b"key").unwrap().insert_with_expiry(
+        b"a",
+        b"",
+        ExpiryUpdate::Clear,
+    );
+    for (is_loading, is_allowed) in [(false, false), (true, true), (false, true)] {
+        let mut table = SlotTable::new_unloaded(HASHER);
+        table.enable_versions();
+        let ticket = table.begin_fetch(b"key").unwrap();
+        is_loading.then(|| table.mark_loading(&ticket));
+        assert!(table.install_member(&ticket, &[0; 100_000], &load_key(&log, b"key")));
+        is_allowed.then(|| table.allow_partial_eviction(&ticket));
+        let is_evicted = table.evict_cold_keys(10, 10, true) > 90_000;
+        assert_eq!(is_evicted, is_allowed && !is_loading);
+        assert_eq!(table.is_ticket_valid(&ticket), !is_evicted);
+    }
+}
+
+#[test]
 fn hash_that_was_loading_when_its_slot_was_lost_is_left_to_expiry() {
     let mut log = Vec::new();
     let mut source = SlotTable::new(HASHER);

@@ -168,7 +168,9 @@ impl<H: Host> Run<'_, H> {
     async fn begin_key(&mut self, key: &KeyLoad) -> Option<Guard> {
         let destination = &self.load.destinations[0];
         let Some(follower) = &destination.follower else {
-            let acquire = |table: &mut SlotTable| acquire_ticket(table, &key.key);
+            let acquire = |table: &mut SlotTable| {
+                acquire_ticket(table, &key.key).inspect(|ticket| table.mark_loading(ticket))
+            };
             return destination.with_owned_table(self.host, acquire).await?.map(Guard::Owned);
         };
         let (barrier, residency) = follower.begin_read(|table| table.get_residency(&key.key))?;

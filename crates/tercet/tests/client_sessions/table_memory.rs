@@ -77,8 +77,41 @@ fn one_field_of_an_oversized_hash_is_read_within_the_limit() {
     };
     (0..100).any(has_loaded);
     let peak_bytes = read_peak_bytes(&mut client);
+    assert!(peak_bytes <= 200 * MEGABYTE, "the peak resident size is {peak_bytes} bytes");
+}
+
+/// The key is evicted right after each load, so a refused command would never find it.
+#[test]
+fn command_on_a_whole_oversized_key_is_not_refused() {
+    let (_cluster, mut client) = start_with_oversized_hash("2GB");
+    client.wait_for_reply("HSET {t}h new value", "1");
+    client.0.set_timeout(DEFAULT_TIMEOUT);
+    let length = (0..5).find_map(|_| {
+        std::thread::sleep(Duration::from_secs(2));
+        client.call("HLEN {t}h").as_integer()
+    });
+    assert_eq!(length, Some(200_001));
+    let peak_bytes = read_peak_bytes(&mut client);
     let symptom = format!("the peak resident size is {peak_bytes} bytes");
     allow_known_failure(if peak_bytes > 200 * MEGABYTE { Err(symptom) } else { Ok(()) });
+}
+
+#[test]
+fn fetched_fields_of_an_oversized_hash_are_evicted() {
+    let (_cluster, mut client) = start_with_oversized_hash("2GB");
+    client.wait_for_reply("HSET {t}h 1 changed", "0");
+    client.wait_for_reply("HDEL {t}h 2", "1");
+    for index in 0..300 {
+        client.wait_for_reply(&format!("HEXISTS {{t}}h {index}{}", "x".repeat(30_000)), "0");
+    }
+    let read_used_bytes = |client: &mut Client| client.read_info_counter("used_memory_dataset");
+    wait_until("the fields are counted", DEFAULT_TIMEOUT, || {
+        read_used_bytes(&mut client) > 9 * MEGABYTE
+    });
+    client.wait_for_reply("CONFIG SET maxmemory 5mb", "OK");
+    wait_until("the eviction", DEFAULT_TIMEOUT, || read_used_bytes(&mut client) < 5 * MEGABYTE);
+    client.wait_for_reply("HSTRLEN {t}h 1", "7");
+    client.wait_for_reply("HEXISTS {t}h 2", "0");
 }
 
 #[test]
