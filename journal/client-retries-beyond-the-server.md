@@ -12,12 +12,9 @@ it learns of the crash. `redirect-to-failed-node.md` lowered that from 12 to 5 o
 Refusing until the refused command returns would starve that client. Closing the connection fails other slots' callers, and ioredis
 repeats unanswered commands independently of refused ones. A longer gap only moves the limit, and delays each retry by as much.
 
-**redis-rs repeats a pipeline that is refused in part.** An error that it does not retry would fail the other callers of its connection, whose
-requests look like the rest of that pipeline. On Valkey 9.1, pipelines with BLPOP had 22 duplicates in 12 planned failovers.
+**Libraries that repeat a whole pipeline** are [covered](refusal-repeats-executed-writes.md) unless it arrives in parts.
+On Valkey 9.1, redis-rs's pipelines with BLPOP had 22 duplicates in 12 planned failovers.
 
-**redis-rb 4 does so in any move.** It sends no library name or handshake, and writes each command separately, so its pipeline looks like any busy unnamed
-connection. Forwarding for all of those would add a barrier to each of their moves, and repeat the writes of clients that drop a drained node. It was not built.
-
-**A message behind a refused write**, on a connection that callers share, is the same case. Valkey 9.1 also publishes the PUBLISH that follows a MOVED.
+**A message behind a refused write**, on a connection that callers share, looks like another caller's. Valkey 9.1 also publishes the PUBLISH that follows a MOVED.
 
 `self-redirect-reorders-read.md` and `command-overtakes-ioredis-transaction.md` have two more.

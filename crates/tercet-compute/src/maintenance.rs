@@ -14,7 +14,9 @@ use crate::clients::BlockState;
 use crate::event_loops::EventLoops;
 use crate::expiry::expire_keys;
 use crate::feed_manager::maintain_feeds;
-use crate::map_reload::{announce_handoffs, announce_takeovers, detect_stale_map, lacks_lease};
+use crate::map_reload::{
+    announce_handoffs, announce_takeovers, detect_stale_map, follow_peer_maps, lacks_lease,
+};
 use crate::node::Node;
 use crate::replica_endpoint::advertise_port;
 use crate::replication::{read_clocks, read_time};
@@ -55,6 +57,7 @@ pub(crate) fn spawn_tasks(
     spawn_local(announce_takeovers(node));
     spawn_local(announce_handoffs(node));
     spawn_local(detect_stale_map(node));
+    spawn_local(follow_peer_maps(node));
     spawn_local(detect_overdue_removals(node));
     spawn_local(maintain_feeds(node));
     spawn_local(advertise_port(

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tercet_cluster::{ComputeNode, Topology};
 use tercet_commands::ServerCommand;
-use tercet_controller_client::ControllerClient;
 use tercet_log::{Epoch, NodeId, Slot, SlotRange};
 use tercet_resp::{Protocol, ReplyWriter};
 
@@ -29,7 +28,7 @@ struct CachedReplies {
 impl TopologyReplies {
     pub fn get_reply(
         &self,
-        controller: &ControllerClient,
+        get_topology: impl FnOnce() -> Arc<Topology>,
         ownership: &Ownership,
         uses_tls: bool,
         command: ServerCommand,
@@ -37,7 +36,7 @@ impl TopologyReplies {
         role: EndpointRole,
     ) -> Arc<Vec<u8>> {
         let mut cache = self.0.lock();
-        let topology = controller.get_topology();
+        let topology = get_topology();
         let unadvertised_slots = find_unadvertised_slots(ownership, &topology);
         if cache.topology_version != topology.version
             || cache.unadvertised_slots != unadvertised_slots

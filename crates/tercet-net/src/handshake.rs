@@ -47,6 +47,8 @@ pub enum Service {
     Script,
     /// Reads the users and function libraries of a compute node that has a lease.
     MetadataQuery,
+    /// Reads the topology of a compute node, for one that reaches no controller.
+    TopologyQuery,
 }
 
 /// The caller's description of itself. It is not authenticated. An admin command has an empty

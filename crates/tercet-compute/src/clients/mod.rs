@@ -81,6 +81,11 @@ impl ClientDetails {
         self.library_name.split('(').next().unwrap_or_default()
     }
 
+    /// It sends the version of its package `@redis/client`.
+    pub fn is_node_redis_4(&self) -> bool {
+        self.get_library() == "node-redis" && self.library_version.starts_with("1.")
+    }
+
     /// Whether the library replaces a connection on which MOVED names the same node.
     pub fn reconnects_on_self_redirect(&self) -> bool {
         self.get_library() == "ioredis" && !self.library_version.starts_with("5.")

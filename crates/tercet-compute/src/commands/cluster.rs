@@ -63,7 +63,7 @@ impl ServerContext<'_> {
         let role = self.session.client.endpoints.role;
         let uses_tls = node.config.tls_key.is_some();
         let reply = node.topology_replies.get_reply(
-            &node.controller,
+            || node.get_routing_topology(),
             &node.ownership,
             uses_tls,
             command,
@@ -132,7 +132,7 @@ impl ServerContext<'_> {
     }
 
     fn collect_shards(&self) -> BTreeMap<NodeId, Shard> {
-        let topology = self.node.controller.get_topology();
+        let topology = self.node.get_routing_topology();
         collect_shards(&topology, &topology.get_advertised_ranges(), self.node.ownership.node_id)
     }
 

@@ -3,15 +3,35 @@
 //! A node that was paused or cut off finds requests that their clients have long repeated elsewhere.
 //! Forwarding them would overwrite later writes.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use crossbeam_utils::atomic::AtomicCell;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
+use tercet_cluster::{ComputeNode, Topology};
 use tercet_log::Time;
 
 /// A node that resumes has read the requests and connections of its pause within this time.
 pub(crate) const BACKLOG_DURATION: Duration = Duration::from_secs(1);
+
+/// What peers have shown a node that hears from no controller.
+#[derive(Default)]
+pub(crate) struct PeerMap {
+    pub is_needed: AtomicBool,
+    /// The newest topology that a peer has sent, without its metadata.
+    pub topology: RwLock<Arc<Topology>>,
+    /// The client addresses of the peers that refused the latest connection.
+    pub stopped_addresses: Mutex<BTreeSet<String>>,
+}
+
+impl PeerMap {
+    /// A silent peer does not count, since clients may still reach it.
+    pub fn is_stopped(&self, peer: &ComputeNode) -> bool {
+        self.stopped_addresses.lock().contains(&peer.address)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Continuity {
@@ -21,6 +41,7 @@ pub(crate) struct Continuity {
     pub is_map_stale: AtomicBool,
     /// When a client was last redirected for that reason.
     pub fallback_time: AtomicCell<Time>,
+    pub peer_map: PeerMap,
     /// When a failed node's slots last got new owners.
     pub takeover_time: AtomicCell<Option<Time>>,
 }

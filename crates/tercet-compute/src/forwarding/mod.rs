@@ -60,6 +60,8 @@ pub(crate) struct Request {
 
 pub(crate) struct Tunnel {
     pub connection: Connection,
+    /// The owner executes the first request of a tunnel only after a confirmation.
+    pub is_new: bool,
     incarnation: Incarnation,
     _permit: SemaphorePermit<'static>,
 }
@@ -93,11 +95,13 @@ impl Tunnels {
                 .acquire()
                 .await
                 .expect("the semaphore is never closed");
-            let connection = match self.take_idle_connection(peer.incarnation) {
+            let idle_connection = self.take_idle_connection(peer.incarnation);
+            let is_new = idle_connection.is_none();
+            let connection = match idle_connection {
                 Some(connection) => connection,
                 None => network.connect(&peer.bus_address, Service::Forward).await?,
             };
-            Ok(Tunnel { connection, incarnation: peer.incarnation, _permit })
+            Ok(Tunnel { connection, is_new, incarnation: peer.incarnation, _permit })
         };
         timeout(OPEN_TIMEOUT, open).await?
     }

@@ -39,6 +39,9 @@ pub(crate) enum Policy {
 }
 
 impl Policy {
+    /// For a library that sends the whole of a partly redirected pipeline again.
+    pub const WHOLE_PIPELINES: Self = Self::Temporary(SETTLING_DURATION);
+
     /// Returns `None` for a library that follows MOVED in every use, or is unknown.
     pub fn from_client(details: &ClientDetails) -> Option<Self> {
         match details.get_library() {
@@ -46,8 +49,8 @@ impl Policy {
             "node-redis" if details.accepts_maintenance_pushes => {
                 Some(Self::Temporary(NOTIFICATION_TIMEOUT))
             }
-            // It sends the whole of a partly redirected pipeline again.
-            "redis-rs" => Some(Self::Temporary(SETTLING_DURATION)),
+            "redis-rs" => Some(Self::WHOLE_PIPELINES),
+            _ if details.is_node_redis_4() => Some(Self::WHOLE_PIPELINES),
             "jedis" => Some(Self::Pipelines),
             "SE.Redis" => Some(Self::Transactions),
             "Lettuce" if details.library_version.starts_with("6.") => {

@@ -4,6 +4,7 @@
 //! it. They also talk to this node. `journal/clients-silent-nodes.md` has the measurements.
 
 mod handoffs;
+mod peer_map;
 mod stale_map;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,7 @@ use tercet_resp::{Protocol, ReplyWriter};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::handoffs::announce_handoffs;
+pub(crate) use self::peer_map::{follow_peer_maps, serve_topology_query};
 pub(crate) use self::stale_map::{
     check_map_request, detect_stale_map, find_fallback_redirect, lacks_lease,
 };

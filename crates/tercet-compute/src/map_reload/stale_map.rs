@@ -42,6 +42,11 @@ pub(crate) async fn detect_stale_map(node: &'static Node) {
             if message_count == previous_count { failed_check_count.saturating_add(1) } else { 0 };
         let is_stale = failed_check_count >= MAX_FAILED_CHECK_COUNT;
         node.continuity.is_map_stale.store(is_stale, Relaxed);
+        // The first fallback redirect must already know which peers have stopped.
+        node.continuity
+            .peer_map
+            .is_needed
+            .store(failed_check_count >= MAX_FAILED_CHECK_COUNT / 2, Relaxed);
         let subscriptions = &node.slots.subscriptions;
         let previous_ranges = std::mem::take(&mut unleased_ranges);
         if is_stale {
@@ -101,9 +106,10 @@ pub(crate) fn find_fallback_redirect(node: &Node, slot: Slot) -> Option<CommandE
     if !node.continuity.is_map_stale.load(Relaxed) {
         return None;
     }
-    let topology = node.controller.get_topology();
+    let topology = node.get_routing_topology();
     let own_zone = &topology.compute_nodes.get(&node.ownership.node_id)?.zone;
-    let peers = topology.compute_nodes.values();
+    let peers =
+        topology.compute_nodes.values().filter(|peer| !node.continuity.peer_map.is_stopped(peer));
     let peer =
         peers.filter(|peer| peer.zone != *own_zone && !peer.is_down).choose(&mut rand::rng())?;
     node.continuity.fallback_time.store(read_time());

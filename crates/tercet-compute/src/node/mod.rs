@@ -180,7 +180,7 @@ impl Node {
 
     /// The MOVED error for `slot`, if another node is known to be its owner.
     pub fn find_redirect(&self, slot: Slot) -> Option<CommandError> {
-        let topology = self.controller.get_topology();
+        let topology = self.get_routing_topology();
         let id = self.find_owner(&topology, slot)?;
         let (host, port) = split_address(&topology.compute_nodes[&id].address);
         (id != self.ownership.node_id).then(|| CommandError::Moved {

@@ -15,6 +15,7 @@ use super::connection::MAX_WRITE_BYTES;
 use crate::clients::Endpoints;
 use crate::event_loops::EventLoops;
 use crate::forwarding::{HANGUP_VERSION, HEARTBEAT_INTERVAL, Request};
+use crate::map_reload::serve_topology_query;
 use crate::node::Node;
 use crate::replica_endpoint::EndpointRole;
 use crate::replication::read_time;
@@ -31,15 +32,14 @@ pub(crate) async fn accept_peers(
     for (index, event_loop) in event_loops.handles().iter().enumerate().cycle() {
         let (preamble, connection) = listener.accept().await;
         match preamble.service {
-            // The caller resolves the name again. A tunnel's commands reach their owner from any node.
-            service
-                if service != Service::Forward
-                    && is_other_target(node, &preamble.target_address) => {}
+            // The caller resolves the name again.
+            _ if is_other_target(node, &preamble.target_address) => {}
             Service::Bus => _ = tokio::spawn(node.bus.run_receiver(connection)),
             Service::ShardFeed => _ = tokio::spawn(node.bus.feeds.run_sender(connection)),
             Service::FunctionBarrier => _ = tokio::spawn(node.serve_function_barrier(connection)),
             Service::MetadataQuery => _ = tokio::spawn(node.serve_metadata_query(connection)),
             Service::KeyspaceCheck => _ = tokio::spawn(node.serve_keyspace_check(connection)),
+            Service::TopologyQuery => _ = tokio::spawn(serve_topology_query(node, connection)),
             Service::Script => _ = tokio::spawn(receive_script(&node.scripts.cache, connection)),
             Service::Forward => {
                 event_loop.spawn(async move {
@@ -62,7 +62,7 @@ fn is_other_target(node: &Node, target_address: &str) -> bool {
 
 async fn serve_tunnel(worker: &'static Worker, mut connection: Connection) {
     let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-    let mut last_send_time = Time(0);
+    let mut last_send_time = None;
     while let Ok(request) = accept_request(&mut connection, last_send_time).await {
         let (remote, role) = (request.client_address, EndpointRole::Primary);
         let endpoints = Endpoints { remote, local: remote, file_descriptor: -1, role };
@@ -71,19 +71,19 @@ async fn serve_tunnel(worker: &'static Worker, mut connection: Connection) {
         let result = execute_commands(&mut session, &request.commands, &mut connection).await;
         session.close().await;
         let Ok(send_time) = result else { return };
-        last_send_time = send_time;
+        last_send_time = Some(send_time);
     }
 }
 
 /// Returns the next request, once its client is known to have been connected recently.
 async fn accept_request(
     connection: &mut Connection,
-    mut last_send_time: Time,
+    mut last_send_time: Option<Time>,
 ) -> io::Result<Request> {
     let request = connection.receive().await?;
     if connection.sender.peer().max_version >= HANGUP_VERSION {
-        while read_time() >= last_send_time + PARK_TIMEOUT {
-            last_send_time = read_time();
+        while last_send_time.is_none_or(|time| read_time() >= time + PARK_TIMEOUT) {
+            last_send_time = Some(read_time());
             connection.send(&false).await?;
             connection.receive::<()>().await?;
         }

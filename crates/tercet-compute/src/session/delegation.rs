@@ -124,7 +124,7 @@ async fn run_delegate(
     loop {
         delegate.poll_operation();
         request = &request[delegate.execute_batch(request, Some(&input), None)..];
-        delegate.replies.release_replies(&client.waker);
+        delegate.replies.release_replies(&client);
         delegate.apply_late_refusals();
         let is_consumed = request.is_empty() || client.is_close_requested();
         if is_consumed

@@ -93,8 +93,11 @@ impl Batch {
         arguments: &[&[u8]],
     ) -> CommandResult<Dispatch> {
         use ServerCommand::*;
-        if matches!(spec.handler, Handler::Server(Info)) {
+        if matches!(spec.handler, Handler::Server(Info))
+            || state.client.activity.last_command.get() == 0
+        {
             state.detect_fred(arguments);
+            state.detect_redis_rb(spec, arguments[0]);
         }
         state.client.activity.last_command.set(spec.index as u64 + 1);
         let slot = self.validate_command(state, spec, arguments).map_err(|error| match error {
@@ -194,6 +197,7 @@ impl Batch {
             }
             _ => spec.get_slot(arguments).or_else(|_| state.admit_cross_slot_command(spec))?,
         };
+        slot.inspect(|&slot| state.record_request_slot(slot));
         if let Some(slot) = slot
             && state.refusals.is_active()
             && !state.defers_refusal(spec, slot)
@@ -315,6 +319,9 @@ impl Batch {
             state.write_rejection(None, &error, &mut reply);
             None
         });
+        if dependency.as_ref().is_some_and(|dependency| dependency.is_write) {
+            state.written_slot = Some(slot);
+        }
         // A read that waits for a commit can still be refused together with an earlier one.
         if dependency.as_ref().is_none_or(|dependency| dependency.is_write) {
             replies.record_execution(SlotScope::One(slot));

@@ -167,10 +167,13 @@ impl SessionState {
             return Some(Policy::WatchedSlots);
         }
         let details = self.client.details.lock();
-        let is_inspecting = details.library_name.is_empty()
-            && !self.is_fred
-            && read_time() <= self.forwarding.inspection_deadline;
-        if is_inspecting { Some(Policy::ListedKeys) } else { Policy::from_client(&details) }
+        if !details.library_name.is_empty() || self.is_fred {
+            Policy::from_client(&details)
+        } else if read_time() <= self.forwarding.inspection_deadline {
+            Some(Policy::ListedKeys)
+        } else {
+            self.is_redis_rb.then_some(Policy::WHOLE_PIPELINES)
+        }
     }
 
     /// On MOVED, node-redis reloads its map and fails the commands in flight to a drained node. ASK
@@ -505,6 +508,23 @@ impl Session {
                 self.state = Some(state);
                 request_length
             }
+        }
+    }
+
+    /// Replaces the ASK in `reply` with MOVED if other callers keep sending to its slot. Their requests
+    /// are redirected until the client reloads its map, which ASK would delay.
+    #[cold]
+    pub(super) fn review_ask_redirect(&self, state: &mut SessionState, reply: &mut Vec<u8>) {
+        let slots = &mut state.forwarding.blocking_slots;
+        let mut requests = iter_requests(&self.input[self.input_offset.min(self.input.len())..])
+            .take(MAX_COMMAND_COUNT);
+        if self.has_later_input
+            && requests.any(|(spec, slot, _)| {
+                slots.contains(&slot) && !spec.flags.contains(CommandFlags::BLOCKING)
+            })
+        {
+            slots.clear();
+            reply.splice(.."-ASK".len(), *b"-MOVED");
         }
     }
 

@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use super::operation::{Completion, Operation};
 use super::parking::{PARK_TIMEOUT, RETRY_INTERVAL, expects_redirects, make_disconnection_error};
+use super::partial_pipeline::PARTIAL_PIPELINE_ERROR;
 use super::{SessionState, SlotScope};
 use crate::forwarding::{HANGUP_VERSION, Request, SILENCE_TIMEOUT, Tunnel};
 use crate::replication::read_clocks;
@@ -117,6 +118,7 @@ impl ForwardedPipeline {
         let merge_replies = async {
             for command in &self.commands {
                 state.limit_held_replies(&mut replies).await;
+                state.record_request_slot(command.slot);
                 let Some(input) = inputs.get_mut(&command.owner) else {
                     let error = state.redirect_slot(command.slot);
                     let writer = &mut ReplyWriter::new(&mut replies, state.protocol);
@@ -130,6 +132,12 @@ impl ForwardedPipeline {
                     state.await_peer(command.owner, &peers[&command.owner], receive).await?;
                 state.redirect_discarded_command(command.slot, &mut replies, offset);
                 state.inspect_reply(command, &replies[offset..]);
+                let reply = &replies[offset..];
+                if is_refusal(reply) && state.would_repeat_write(reply.starts_with(b"-MOVED ")) {
+                    replies.truncate(offset);
+                    ReplyWriter::new(&mut replies, state.protocol)
+                        .write_error(PARTIAL_PIPELINE_ERROR);
+                }
             }
             Ok(())
         };
@@ -199,27 +207,25 @@ impl SessionState {
             hop_count: self.forwarding.hop_count + 1,
             commands: commands.into(),
         };
-        let send = self.send_request(&mut tunnel.connection, &request);
-        let send = async { timeout(SILENCE_TIMEOUT, send).await? };
-        let is_accepted = self.await_peer(id, peer, self.await_delivery(send)).await?;
-        Ok(is_accepted.then_some(tunnel))
-    }
-
-    /// Returns false if the owner will not execute `request`, because the client has hung up.
-    async fn send_request(
-        &self,
-        connection: &mut Connection,
-        request: &Request,
-    ) -> io::Result<bool> {
-        connection.send(request).await?;
+        let connection = &mut tunnel.connection;
         let awaits_acceptance = connection.sender.peer().max_version >= HANGUP_VERSION;
-        while awaits_acceptance && !connection.receive::<bool>().await? {
-            if self.poll_hangup() {
-                return Ok(false);
+        let mut may_execute = !(awaits_acceptance && tunnel.is_new);
+        let send = async {
+            connection.send(&request).await?;
+            while awaits_acceptance && !connection.receive::<bool>().await? {
+                may_execute = !self.poll_hangup();
+                if !may_execute {
+                    return Err(io::ErrorKind::ConnectionAborted.into());
+                }
+                connection.send(&()).await?;
             }
-            connection.send(&()).await?;
+            Ok(())
+        };
+        let send = async { timeout(SILENCE_TIMEOUT, send).await? };
+        match self.await_peer(id, peer, self.await_delivery(send)).await {
+            Err(_) if !may_execute => Ok(None),
+            result => result.map(|()| Some(tunnel)),
         }
-        Ok(true)
     }
 
     /// Fails soon after the client's hangup, so that undelivered commands are not retransmitted.
@@ -311,6 +317,9 @@ impl SessionState {
     /// Applies what the owner's session has recorded with `reply` to the rest of this one.
     fn inspect_reply(&mut self, command: &Command, reply: &[u8]) {
         let slot = command.slot;
+        if command.is_write && !is_refusal(reply) {
+            self.written_slot = Some(slot);
+        }
         if let Some(source) = command.script.as_ref().filter(|_| !reply.starts_with(b"-")) {
             self.cache_forwarded_script(source);
         } else if reply.starts_with(b"-UNKNOWNOUTCOME ") {

@@ -16,6 +16,7 @@ mod forwarded_scripts;
 mod memory_account;
 mod operation;
 mod parking;
+mod partial_pipeline;
 mod pipeline_end;
 mod publishing;
 mod redirect_loop;
@@ -110,6 +111,8 @@ pub(crate) struct Session {
     batch_end: BatchEnd,
     /// The next request arrived before the reply to an earlier one was sent.
     is_inside_pipeline: bool,
+    /// Some of `input` arrived while earlier requests were waiting.
+    has_later_input: bool,
     pipeline_end: PipelineEnd,
     /// Since when the next request has been waiting for this node.
     wait_start: Option<Time>,
@@ -153,6 +156,7 @@ impl Session {
             fetched_length: 0,
             batch_end: BatchEnd::InputExhausted,
             is_inside_pipeline: false,
+            has_later_input: false,
             pipeline_end: PipelineEnd::default(),
             wait_start: None,
             read_ahead_time: Time(0),
@@ -192,6 +196,7 @@ impl Session {
     #[inline]
     fn record_arrival(&mut self, received: &[u8]) -> ClockReading {
         self.arrival = read_clocks();
+        self.has_later_input = !self.input.is_empty() || self.operation.is_some();
         self.later_input_length = self.later_input_length.saturating_add(received.len());
         self.client.activity.last_input_ns.set(self.arrival.monotonic.0);
         self.worker.statistics.add(Total::Reads, 1);
@@ -214,13 +219,14 @@ impl Session {
             self.execute_buffered_input(received, now);
         }
         self.report_executed_retry();
-        if let Some(state) = &self.state {
+        if let Some(state) = &mut self.state {
             self.client.activity.has_watches.store(state.watches.is_some(), Relaxed);
+            state.written_slot.take_if(|_| self.input.is_empty());
         }
         if self.can_take_messages() {
             self.replies.append_buffer(self.client.take_messages());
         }
-        self.replies.release_replies(&self.client.waker);
+        self.replies.release_replies(&self.client);
         self.apply_late_refusals();
         self.client.activity.input_bytes.set(self.get_input_length() as u64);
         self.client.activity.output_bytes.set(self.replies.get_unsent_length() as u64);
@@ -489,6 +495,8 @@ impl Session {
         }
         if reply.starts_with(b"-UNKNOWNOUTCOME ") {
             state.record_unknown_outcome();
+        } else if reply.starts_with(b"-ASK ") {
+            self.review_ask_redirect(&mut state, &mut reply);
         }
         let is_suppressed = state.finish_command() && !is_push;
         self.replies.append_reply(reply, dependency, is_suppressed);

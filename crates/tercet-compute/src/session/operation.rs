@@ -65,6 +65,9 @@ pub(super) fn start(
         if matches!(spec.handler, Handler::Server(ServerCommand::Scan)) {
             state.forwarding.record_scan();
         }
+        if let Some(dependency) = dependency.as_ref().filter(|dependency| dependency.is_write) {
+            state.written_slot = Some(dependency.log.slot());
+        }
         if let Some(scope) = write_scope {
             state.refusals.record_write_reply(scope);
         }

@@ -144,7 +144,7 @@ impl SessionState {
     /// After CLUSTERDOWN, these do not ask another node for the map, and would stay in a partitioned zone.
     fn make_quorum_error(&self, slot: Slot) -> CommandError {
         let needs_redirect = match self.client.details.lock().get_library() {
-            "node-redis" | "redis-py" => true,
+            "node-redis" | "redis-py" | "valkey-py" => true,
             library => library.starts_with("Glide"),
         };
         let redirect = needs_redirect.then(|| find_fallback_redirect(self.node, slot)).flatten();

@@ -41,7 +41,7 @@ impl SessionState {
     }
 
     fn find_replica_redirect(&mut self, slot: Slot) -> Option<CommandError> {
-        let (node, topology) = (self.node, self.node.controller.get_topology());
+        let (node, topology) = (self.node, self.node.get_routing_topology());
         let id = node.find_owner(&topology, slot).filter(|&id| id != node.ownership.node_id)?;
         let (now, repeats, target) = (read_time(), &mut self.repeated_redirects, Some((slot, id)));
         if repeats.target != target || now > repeats.deadline {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::task::{Poll, Waker};
+use std::task::Poll;
 
 use tercet_commands::CommandError;
 use tercet_log::Slot;
@@ -10,7 +10,9 @@ use tercet_prefetch::PrefetchQueue;
 use tercet_resp::{Protocol, ReplyWriter};
 
 use super::SlotScope;
+use super::partial_pipeline::PARTIAL_PIPELINE_ERROR;
 use crate::client_memory::UNCHARGED_BYTES;
+use crate::clients::Client;
 use crate::commit_dependency::CommitDependency;
 use crate::replication::CommitError;
 use crate::statistics::Total;
@@ -218,29 +220,32 @@ impl ReplyQueue {
         next_replies.for_each(|reply| reply.dependency.log.queue_for_write(queue));
     }
 
-    /// Releases the replies whose records have committed, and registers `waker` for the next.
+    /// Releases the replies whose records have committed, and registers `client`'s waker for the next.
     #[inline]
-    pub fn release_replies(&mut self, waker: &Waker) {
-        self.poll_commits(waker);
+    pub fn release_replies(&mut self, client: &Client) {
+        self.poll_commits(client);
         if self.is_buffer_sent() {
             self.consume_output(0);
             if let Some(deferred) = self.deferred.take() {
                 self.append_reply(deferred.0, deferred.1, false);
-                self.poll_commits(waker);
+                self.poll_commits(client);
             }
         }
     }
 
     #[inline]
-    fn poll_commits(&mut self, waker: &Waker) {
-        if self.pending.front().is_none_or(|reply| reply.dependency.poll_commit(waker).is_pending())
+    fn poll_commits(&mut self, client: &Client) {
+        if self
+            .pending
+            .front()
+            .is_none_or(|reply| reply.dependency.poll_commit(&client.waker).is_pending())
         {
             return;
         }
         let (slots, mut prefetcher) =
             (&self.worker.node.slots, self.worker.prefetcher.borrow_mut());
         while let Some(PendingReply { dependency, .. }) = self.pending.front() {
-            match dependency.poll_commit(waker) {
+            match dependency.poll_commit(&client.waker) {
                 Poll::Ready(Ok(())) => {
                     if dependency.is_write {
                         prefetcher.add_committed_slot(slots, dependency.log.slot());
@@ -249,7 +254,7 @@ impl ReplyQueue {
                     }
                     self.pending.pop_front();
                 }
-                Poll::Ready(Err(_)) => self.replace_failed_replies(waker),
+                Poll::Ready(Err(_)) => self.replace_failed_replies(client),
                 Poll::Pending => break,
             }
         }
@@ -260,17 +265,22 @@ impl ReplyQueue {
 
     /// Replaces every reply whose commit cannot be confirmed with an error, in one pass.
     #[cold]
-    fn replace_failed_replies(&mut self, waker: &Waker) {
+    fn replace_failed_replies(&mut self, client: &Client) {
         let old_buffer = std::mem::take(&mut self.buffer);
         let mut copied_length = std::mem::take(&mut self.sent_length);
         self.batch_offset = 0;
         let mut refusals = BTreeMap::new();
+        // After a retryable error, redis-rs would repeat the write before it, which may take effect.
+        let repeats_pipelines = client.details.lock().get_library() == "redis-rs";
+        let mut written_slot = None;
         for reply in std::mem::take(&mut self.pending) {
             let PendingReply { range, dependency, .. } = &reply;
             self.buffer.extend_from_slice(&old_buffer[copied_length..range.start]);
             copied_length = range.end;
             let (offset, slot) = (self.buffer.len(), dependency.log.slot());
-            let error = match (refusals.get(&slot), dependency.poll_commit(waker)) {
+            let follows_write = written_slot == Some(slot);
+            written_slot = (follows_write || dependency.is_write).then_some(slot);
+            let error = match (refusals.get(&slot), dependency.poll_commit(&client.waker)) {
                 (Some(refusal), _) => CommandError::clone(refusal),
                 (None, Poll::Ready(Err(error))) => self.describe_failure(&reply, error),
                 (None, _) => {
@@ -283,7 +293,12 @@ impl ReplyQueue {
             self.has_unknown_outcome |= dependency.is_write;
             self.pending_read_count -= usize::from(!dependency.is_write);
             if !range.is_empty() {
-                error.write_to(&mut self.get_writer(Protocol::Resp2));
+                let writer = &mut self.get_writer(Protocol::Resp2);
+                if repeats_pipelines && follows_write && error.is_retryable() {
+                    writer.write_error(PARTIAL_PIPELINE_ERROR);
+                } else {
+                    error.write_to(writer);
+                }
                 self.worker.statistics.record_error(&self.buffer[offset..]);
             }
             if error.is_retryable() {

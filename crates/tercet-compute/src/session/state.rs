@@ -10,6 +10,7 @@ use tercet_resp::{Protocol, ReplyWriter};
 
 use super::forward::Forwarding;
 use super::memory_account::MemoryAccount;
+use super::partial_pipeline::PARTIAL_PIPELINE_ERROR;
 use super::redirect_loop::RepeatedRedirects;
 use super::refusals::{Refusals, SlotScope};
 use super::reroute::Reroute;
@@ -90,6 +91,10 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub has_unknown_outcome: bool,
     /// The client library is presumably fred.
     pub is_fred: bool,
+    /// If it has no name, the client library is presumably redis-rb 4.
+    pub(super) is_redis_rb: bool,
+    /// The slot of the latest requests, if one of them has written and more input was waiting.
+    pub(super) written_slot: Option<Slot>,
 }
 
 impl SessionState {
@@ -138,6 +143,8 @@ impl SessionState {
             repeated_redirects: RepeatedRedirects::default(),
             has_unknown_outcome: false,
             is_fred: false,
+            is_redis_rb: false,
+            written_slot: None,
         };
         state.reset_user();
         state
@@ -331,6 +338,11 @@ impl SessionState {
     ) {
         let offset = reply.get_offset();
         match error {
+            _ if error.is_retryable()
+                && self.would_repeat_write(matches!(error, CommandError::Moved { .. })) =>
+            {
+                reply.write_error(PARTIAL_PIPELINE_ERROR)
+            }
             // ioredis repeats a pipeline only if all its errors have the same text.
             _ if self.needs_cluster_down(error) => {
                 reply.write_error("CLUSTERDOWN The slot's owner or storage is unavailable")
@@ -352,7 +364,7 @@ impl SessionState {
         match error {
             CommandError::ClusterDown { .. } => self.client.is_ioredis(),
             CommandError::Moved { host, port, .. } if self.client.is_ioredis() => {
-                let topology = self.node.controller.get_topology();
+                let topology = self.node.get_routing_topology();
                 let nodes = topology.compute_nodes.values();
                 let targets = nodes.filter(|node| split_address(&node.address) == (&**host, *port));
                 targets.map(|node| node.is_down).min() == Some(true)

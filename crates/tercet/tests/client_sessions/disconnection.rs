@@ -1,13 +1,13 @@
 //! A request that waits is discarded when its client disconnects or loses its permissions.
 
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::sync::mpsc;
+use std::net::TcpStream;
 use std::time::Duration;
 
 use tercet_bench::testbed::{TercetCluster, TercetConfig};
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_for_value, wait_until};
 
+use crate::bus_proxy::BusProxy;
 use crate::forwarding::connect_as_jedis;
 use crate::support::{Client, start_single_node};
 use crate::uncommitted_writes::{pause_all_threads, resume_storage};
@@ -166,49 +166,16 @@ fn write_of_a_reset_connection_does_not_overwrite_a_newer_one() {
     assert!(pipelines.is_empty(), "{pipelines:?} overwrote a newer write");
 }
 
-/// Proxies `port` from 127.0.0.1 to 127.0.0.2. A connection's input stops at the segment that has
-/// `marker`, which the receiver gets together with the stream to its destination.
-fn start_holding_proxy(port: u16, marker: &'static str) -> mpsc::Receiver<(Vec<u8>, TcpStream)> {
-    let listener = TcpListener::bind(("127.0.0.1", port)).unwrap();
-    let (sender, receiver) = mpsc::channel();
-    std::thread::spawn(move || {
-        for mut source in listener.incoming().flatten() {
-            let Ok(mut target) = TcpStream::connect(("127.0.0.2", port)) else { continue };
-            let [mut input, mut output] =
-                [&target, &source].map(|stream| stream.try_clone().unwrap());
-            std::thread::spawn(move || std::io::copy(&mut input, &mut output));
-            let sender = sender.clone();
-            std::thread::spawn(move || {
-                let mut buffer = [0; 4096];
-                while let Ok(length @ 1..) = source.read(&mut buffer) {
-                    if String::from_utf8_lossy(&buffer[..length]).contains(marker) {
-                        _ = sender.send((buffer[..length].to_vec(), target));
-                        return;
-                    }
-                    _ = target.write_all(&buffer[..length]);
-                }
-            });
-        }
-    });
-    receiver
-}
-
 #[test]
 fn owner_discards_a_forwarded_write_that_arrives_long_after_its_client_has_closed() {
     let mut cluster = Cluster::builder().compute_nodes(2).start();
-    let (owner, port) = (cluster.find_owner("b"), cluster.allocate_port());
-    let held_segments = start_holding_proxy(port, "abandoned");
-    // Peers connect to this port at the node's advertised host, 127.0.0.1.
-    cluster.node_mut(owner).set_flag("--bus-listen", format!("127.0.0.2:{port}"));
-    cluster.restart(owner);
-    let other = cluster.find_nodes(Role::Compute).into_iter().find(|&index| index != owner);
-    let address = &cluster.node(other.unwrap()).address;
+    let proxy = BusProxy::start(&mut cluster);
+    let address = &cluster.node(proxy.forwarder).address;
     let (client, (segment, mut stream)) =
         wait_for_value("a write is forwarded", DEFAULT_TIMEOUT, || {
-            cluster.build_command(&["drain", "--no-wait", address]).output().unwrap();
             let mut client = Client::connect(address).set_library("Lettuce", "6.3.2");
             client.send("SET b abandoned");
-            Some((client, held_segments.recv_timeout(Duration::from_secs(1)).ok()?))
+            Some((client, proxy.held_segments.recv_timeout(Duration::from_secs(1)).ok()?))
         });
     client.close();
     cluster.connect().call_until_success(["SET", "b", "current"]);

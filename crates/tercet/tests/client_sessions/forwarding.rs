@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Node, Role, wait_until};
 
+use crate::bus_proxy::BusProxy;
 use crate::support::{Client, drain_owner};
 
 /// Connects to the owner of `a`. In a three-node cluster, `b` and `c` have the other two owners.
@@ -252,4 +253,21 @@ fn jedis_pipeline_is_forwarded_just_after_a_redirected_command() {
     let reply = client.call("INCR b\nINCR b");
     let redirect = reply.as_error().filter(|error| error.starts_with("MOVED"));
     tercet_testkit::allow_known_failure(redirect.map_or(Ok(()), |error| Err(error.into())));
+}
+
+#[test]
+fn tunnel_that_reached_another_node_is_not_reused() {
+    let mut cluster = Cluster::builder().compute_nodes(2).start();
+    let proxy = BusProxy::start(&mut cluster);
+    let forwarder = cluster.node(proxy.forwarder);
+    let send_read = || {
+        let mut client = Client::connect(&forwarder.address).set_library("Lettuce", "6.3.2");
+        client.0.try_call(["EXISTS", "b"]).ok()?.as_integer()
+    };
+    let owner_address = proxy.replace_target(forwarder.get_flag("--bus-listen").unwrap());
+    wait_until("a read is forwarded", DEFAULT_TIMEOUT, || {
+        send_read().is_none() && count_forwarded_commands(forwarder) > 0
+    });
+    proxy.replace_target(&owner_address);
+    wait_until("a read reaches its owner", DEFAULT_TIMEOUT, || send_read().is_some());
 }

@@ -1,6 +1,7 @@
 //! The compute node's front end, as clients of a real cluster see it.
 
 mod blocking;
+mod bus_proxy;
 mod client_memory;
 mod confirmation;
 mod cross_slot;

@@ -241,7 +241,7 @@ fn login_that_a_deposed_node_could_not_confirm_is_restricted_and_then_closed() {
 fn client_without_keys_is_told_to_leave_a_partitioned_zone() {
     let cluster = Cluster::start();
     let address = cluster.node(cluster.find_owner("k")).address.clone();
-    let mut client = connect_to_isolated_owner(&cluster);
+    let mut client = connect_to_isolated_owner(&cluster, Cluster::pause);
     for (library, code) in [("", "CLUSTERDOWN"), ("redis-rs", "MOVED"), ("GlidePy", "MOVED")] {
         assert!(client.0.call(["CLIENT", "SETINFO", "LIB-NAME", library]).is_ok());
         for command in ["PUBLISH k message", "EVAL return 0"] {

@@ -121,12 +121,7 @@ fn later_segment_of_a_forwarded_pipeline_is_not_redirected() {
 #[test]
 fn node_redis_gets_no_report_in_the_middle_of_a_pipeline() {
     let cluster = Cluster::start();
-    let [mut client, mut idle_client] = [(); 2].map(|()| {
-        let mut client = connect_as(&cluster, "node-redis", "6.4.0");
-        client.call("HELLO 3");
-        client.assert_replies("CLIENT MAINT_NOTIFICATIONS ON", "+OK");
-        client
-    });
+    let [mut client, mut idle_client] = [(); 2].map(|()| connect_as_node_redis(&cluster));
     client.assert_replies("SET a 1", "+OK");
     client.0.send_raw(b"SET a").unwrap();
     drain_owner(&cluster, "a");
@@ -420,7 +415,29 @@ fn redis_rs_pipeline_that_is_blocked_in_a_handoff_is_not_repeated() {
     client.assert_replies("INCR a\nBLPOP {a}list 0", "1");
     drain_owner(&cluster, "a");
     cluster.connect().call_until_success(["RPUSH", "{a}list", "x"]);
-    expect_known_failure(client.receive().as_error().map_or(Ok(()), |error| Err(error.into())));
+    client.assert_received("-ERR The command was not executed...");
+    client.wait_for_reply("BLPOP {a}list 0", "MOVED");
+}
+
+#[test]
+fn redis_rs_gets_no_retryable_error_behind_an_executed_write() {
+    let cluster = Cluster::start();
+    let _script_client = start_busy_script(&cluster, "d");
+    // A refusal of another slot belongs to another caller.
+    connect_as(&cluster, "redis-rs", "1.8.0").assert_replies("INCR a\nGET d", "1 | -BUSY...");
+    let storage = cluster.find_nodes(tercet_testkit::Role::Storage);
+    let error = tercet_testkit::wait_for_value("a write within the lease", DEFAULT_TIMEOUT, || {
+        cluster.connect().call_until_success(["INCR", "b"]);
+        let mut client = Client::connect_to_owner(&cluster, "b");
+        client.0.try_call(["CLIENT", "SETINFO", "LIB-NAME", "redis-rs"]).ok()?;
+        storage.iter().for_each(|&index| cluster.pause(index));
+        _ = client.0.send_raw(b"INCR b\nGET b\n");
+        let errors = [(); 2].map(|()| Some(client.0.receive().ok()?.as_error()?.to_owned()));
+        storage.iter().for_each(|&index| cluster.resume(index));
+        let [write_error, read_error] = errors;
+        write_error.filter(|error| error.starts_with("UNKNOWNOUTCOME")).and(read_error)
+    });
+    assert!(error.starts_with("ERR The command was not executed"), "{error}");
 }
 
 #[test]
@@ -499,13 +516,39 @@ fn blocked_node_redis_client_keeps_its_map_in_a_drain_if_it_may_send_asking() {
     }
 }
 
-/// redis-rb 4 sends no library name, and repeats a whole pipeline on MOVED.
+fn connect_as_node_redis(cluster: &Cluster) -> Client {
+    let mut client = connect_as(cluster, "node-redis", "6.4.0");
+    client.call("HELLO 3");
+    client.assert_replies("CLIENT MAINT_NOTIFICATIONS ON", "+OK");
+    client
+}
+
+/// A pipeline of node-redis fails on both redirects, but reloads the map only on MOVED.
 #[test]
-fn pipeline_of_an_unnamed_client_is_executed_or_redirected_as_a_whole() {
+fn other_callers_behind_a_blocked_node_redis_command_get_moved() {
     let cluster = Cluster::start();
-    let mut client = Client::connect_to_owner(&cluster, "a");
-    start_script_until_handoff(&cluster, &mut client, "INCR a\nSCRIPT");
+    let mut client = connect_as_node_redis(&cluster);
+    client.send("BLPOP {a}list 0");
+    Client::connect_to_owner(&cluster, "a").wait_for_blocked_clients(1);
+    client.send("INCR a");
     drain_owner(&cluster, "a");
-    client.assert_received("1");
-    expect_known_failure(client.receive().as_error().map_or(Ok(()), |error| Err(error.into())));
+    client.assert_received("-MOVED... | -MOVED...");
+}
+
+/// Both repeat a whole pipeline on MOVED.
+#[test]
+fn pipelines_of_redis_rb_and_node_redis_4_are_not_redirected_in_part() {
+    let handshakes = ["get a", "CLIENT SETINFO LIB-NAME node-redis\nCLIENT SETINFO LIB-VER 1.6.1"];
+    for handshake in handshakes {
+        let cluster = Cluster::start();
+        let mut client = Client::connect_to_owner(&cluster, "a");
+        handshake.lines().for_each(|command| drop(client.call(command)));
+        start_script_until_handoff(&cluster, &mut client, "INCR a\nSCRIPT");
+        drain_owner(&cluster, "a");
+        client.assert_received("1");
+        // A node that has stalled forwards nothing.
+        if let Some(error) = client.receive().as_error() {
+            assert!(error.starts_with("ERR The command was not executed"), "{error}");
+        }
+    }
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tercet_bench::testbed::{Fault, TercetCluster, TercetConfig, Testbed};
 use tercet_resp::hash_slot;
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_until};
 
 use crate::support::Client;
 
@@ -104,12 +104,17 @@ fn partition_during_a_handoff_invalidates_caches() {
     assert!(start.elapsed() < Duration::from_secs(10));
 }
 
-/// Pauses the zones that do not have the owner of `k`.
-pub fn connect_to_isolated_owner(cluster: &Cluster) -> Client {
+/// Applies `stop_node` to the zones that do not have the owner of `k`.
+pub fn connect_to_isolated_owner(cluster: &Cluster, stop_node: fn(&Cluster, NodeIndex)) -> Client {
     let owner = cluster.find_owner("k");
     let zones = ["a", "b", "c"].map(|zone| cluster.find_nodes_in_zone(zone));
     let other_zones = zones.iter().filter(|nodes| !nodes.contains(&owner));
-    other_zones.flatten().for_each(|&node| cluster.pause(node));
+    let mut nodes = Vec::from_iter(other_zones.flatten().copied());
+    // Otherwise the controllers could record the compute nodes as down.
+    nodes.sort_by_key(|&node| {
+        [Role::Controller, Role::Compute].map(|role| cluster.node(node).role != role)
+    });
+    nodes.into_iter().for_each(|node| stop_node(cluster, node));
     wait_until("the owner has closed its connections", DEFAULT_TIMEOUT, || {
         cluster.read_log(owner).contains("no slot has a lease")
     });
@@ -119,7 +124,8 @@ pub fn connect_to_isolated_owner(cluster: &Cluster) -> Client {
 #[test]
 fn node_redis_is_sent_to_another_zone_by_a_node_without_leases_and_controllers() {
     let cluster = Cluster::start();
-    let mut client = connect_to_isolated_owner(&cluster).set_library("node-redis", "6");
+    let mut client =
+        connect_to_isolated_owner(&cluster, Cluster::pause).set_library("node-redis", "6");
     // It asks the same node for the map first.
     wait_until("the map is refused after a redirect", DEFAULT_TIMEOUT, || {
         client.wait_for_reply("SET k v", "MOVED");
@@ -130,17 +136,43 @@ fn node_redis_is_sent_to_another_zone_by_a_node_without_leases_and_controllers()
 #[test]
 fn redis_py_is_sent_to_another_zone_by_a_node_without_leases_and_controllers() {
     let cluster = Cluster::start();
-    let mut client = connect_to_isolated_owner(&cluster);
-    for library in ["redis-py", "GlidePy"] {
+    let mut client = connect_to_isolated_owner(&cluster, Cluster::pause);
+    for library in ["redis-py", "valkey-py", "GlidePy"] {
         client = client.set_library(library, "1");
         client.wait_for_reply("SET k v", "MOVED");
     }
 }
 
+/// Fails if a write of redis-py gets MOVED within 2 s.
+fn check_no_redirect(client: Client) -> Result<(), String> {
+    let (mut client, start) = (client.set_library("redis-py", "8"), Instant::now());
+    while start.elapsed() < Duration::from_secs(2) {
+        let reply = client.call("SET k v");
+        match reply.as_error().unwrap() {
+            error if error.starts_with("MOVED") => return Err(error.into()),
+            error => assert!(error.starts_with("CLUSTERDOWN"), "{error}"),
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn redis_py_gets_clusterdown_after_two_zones_have_crashed() {
+    let cluster = Cluster::start();
+    check_no_redirect(connect_to_isolated_owner(&cluster, Cluster::kill)).unwrap();
+}
+
+#[test]
+fn redis_py_gets_clusterdown_while_two_zones_are_silent() {
+    let cluster = Cluster::start();
+    let client = connect_to_isolated_owner(&cluster, Cluster::pause);
+    tercet_testkit::allow_known_failure(check_no_redirect(client));
+}
+
 #[test]
 fn unnamed_client_is_sent_to_another_zone_by_a_node_without_leases_and_controllers() {
     let cluster = Cluster::start();
-    let mut client = connect_to_isolated_owner(&cluster);
+    let mut client = connect_to_isolated_owner(&cluster, Cluster::pause);
     std::thread::sleep(Duration::from_secs(1));
     let reply = client.call("SET k v");
     let error = reply.as_error().filter(|error| error.starts_with("CLUSTERDOWN"));
@@ -221,9 +253,14 @@ fn node_without_controllers_stops_redirecting_to_a_crashed_node() {
     testbed.inject_fault(fault.kind, &targets).unwrap();
     testbed.cluster.kill(failed_node);
     observer.wait_for_reply("CLUSTER NODES", "master,fail");
-    std::thread::sleep(Duration::from_secs(3));
-    let reply = client.call("GET a");
     let failed_address = &testbed.cluster.node(failed_node).address;
-    let redirect = reply.as_error().filter(|error| error.ends_with(failed_address));
-    tercet_testkit::allow_known_failure(redirect.map_or(Ok(()), |error| Err(error.into())));
+    wait_until("the node learns of the takeover", DEFAULT_TIMEOUT, || {
+        client.call("GET a").as_error().is_none_or(|error| !error.ends_with(failed_address))
+            && client
+                .0
+                .read_slot_map()
+                .unwrap()
+                .iter()
+                .all(|owner| owner.address != *failed_address)
+    });
 }
