@@ -89,7 +89,7 @@ impl ResidencyManager {
             self.slots.with_table(*slot, |table| install_members(table, ticket, &fragments)).await;
             return Ok(());
         }
-        if self.is_oversized(estimated_bytes) {
+        if self.is_evicted_after_load(*slot, ticket.key(), estimated_bytes) {
             // A repeated command would not find the key resident.
             let load = self.load_large_key(fetch, estimated_bytes);
             return timeout(OVERSIZED_LOAD_TIMEOUT, load).await.or(Err(FetchError::Unavailable));

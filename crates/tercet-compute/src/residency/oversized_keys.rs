@@ -10,12 +10,26 @@ use tercet_residency::Host;
 
 use super::ResidencyManager;
 
+const MAX_MEMORY_RATIO: u64 = 4;
+
 /// The hashes that are being searched for field deadlines, or loaded for them.
 pub(super) type SearchedHashes = HashSet<(Slot, Bytes)>;
 
 impl ResidencyManager {
     pub(super) fn is_oversized(&self, estimated_bytes: u64) -> bool {
         estimated_bytes > self.memory.limit_bytes()
+    }
+
+    /// A key can be several times larger in memory than in storage, or compete with other large ones.
+    pub(super) fn is_evicted_after_load(
+        &self,
+        slot: Slot,
+        key: &[u8],
+        estimated_bytes: u64,
+    ) -> bool {
+        self.is_oversized(estimated_bytes)
+            || (self.is_oversized(estimated_bytes * MAX_MEMORY_RATIO)
+                && self.was_loaded_recently(slot, key))
     }
 
     /// The unknown fields of a partial hash can expire only once it is loaded.

@@ -55,6 +55,13 @@ impl ResidencyManager {
         }
     }
 
+    pub(super) fn was_loaded_recently(&self, slot: Slot, key: &[u8]) -> bool {
+        let (slots, key_hash) =
+            (self.recent_loads.slots.lock(), self.recent_loads.hasher.hash_one(key));
+        let end_time = slots.get(&slot).and_then(|loads| loads.end_times.get(&key_hash));
+        end_time.is_some_and(|&time| read_time() < time + MAX_LOAD_INTERVAL)
+    }
+
     /// Whether the recent loads of `slot` exceed the memory limit, and have repeated a key.
     pub fn is_slot_thrashing(&self, slot: Slot) -> bool {
         self.recent_loads.slots.lock().get(&slot).is_some_and(|loads| {

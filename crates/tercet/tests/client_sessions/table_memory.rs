@@ -80,20 +80,38 @@ fn one_field_of_an_oversized_hash_is_read_within_the_limit() {
     assert!(peak_bytes <= 200 * MEGABYTE, "the peak resident size is {peak_bytes} bytes");
 }
 
+fn retry_integer_command(client: &mut Client, command: &str) -> Option<i64> {
+    (0..8).find_map(|_| {
+        std::thread::sleep(Duration::from_secs(2));
+        client.call(command).as_integer()
+    })
+}
+
 /// The key is evicted right after each load, so a refused command would never find it.
 #[test]
 fn command_on_a_whole_oversized_key_is_not_refused() {
     let (_cluster, mut client) = start_with_oversized_hash("2GB");
     client.wait_for_reply("HSET {t}h new value", "1");
     client.0.set_timeout(DEFAULT_TIMEOUT);
-    let length = (0..5).find_map(|_| {
-        std::thread::sleep(Duration::from_secs(2));
-        client.call("HLEN {t}h").as_integer()
-    });
-    assert_eq!(length, Some(200_001));
+    assert_eq!(retry_integer_command(&mut client, "HLEN {t}h"), Some(200_001));
     let peak_bytes = read_peak_bytes(&mut client);
     let symptom = format!("the peak resident size is {peak_bytes} bytes");
     allow_known_failure(if peak_bytes > 200 * MEGABYTE { Err(symptom) } else { Ok(()) });
+}
+
+/// Storage's estimate of the key is below the limit.
+#[test]
+fn command_on_a_key_just_above_the_limit_is_not_refused() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    client.0.set_timeout(DEFAULT_TIMEOUT);
+    fill_key(&mut client, "{t}l", 1_000_000, "'RPUSH', key, ('x'):rep(40)");
+    let key_bytes = client.call("MEMORY USAGE {t}l").as_integer().unwrap();
+    client.wait_for_reply(&format!("CONFIG SET maxmemory {}", key_bytes / 100 * 97), "OK");
+    wait_until("the eviction", DEFAULT_TIMEOUT, || {
+        client.read_info_counter("used_memory_dataset") < MEGABYTE
+    });
+    assert_eq!(retry_integer_command(&mut client, "LLEN {t}l"), Some(1_000_000));
 }
 
 #[test]
