@@ -33,6 +33,11 @@ pub struct RecordHeader {
     pub timestamp_ms: u64,
 }
 
+impl RecordHeader {
+    /// From cluster version 5 on: the owner could not tell which of two zones' clocks was right.
+    pub const DISPUTED_TIMESTAMP_MS: u64 = 0;
+}
+
 /// An encoded record whose checksum is valid. Clones share the bytes, and keep the whole buffer
 /// that the record was decoded from alive.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

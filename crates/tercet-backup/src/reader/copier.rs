@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
 use tercet_cluster::Topology;
@@ -16,6 +17,21 @@ pub(super) fn create_record_item(record: &Record) -> Item {
     let tercet_log::RecordHeader { slot, lsn, timestamp_ms, .. } = *record.header();
     let effects = record.as_bytes().slice_ref(record.payload());
     Item::Record { slot, lsn, timestamp_ms, effects }
+}
+
+impl Source {
+    /// A record also shows a dispute that this command's own readings of the clocks have missed.
+    pub(super) fn count_disputed_record(&self, item: &Item) {
+        if let Item::Record {
+            timestamp_ms: tercet_log::RecordHeader::DISPUTED_TIMESTAMP_MS,
+            effects,
+            ..
+        } = item
+            && !effects.is_empty()
+        {
+            self.dispute_count.fetch_add(1, Relaxed);
+        }
+    }
 }
 
 pub(super) struct Copier {
@@ -57,6 +73,7 @@ impl Copier {
                     let is_snapshot_end = matches!(item, Ok(ReadItem::SnapshotEnd { .. }));
                     let result = item.and_then(|item| self.handle_item(item));
                     for (item, epoch) in self.items.drain(..) {
+                        source.count_disputed_record(&item);
                         sink.set_epoch(epoch);
                         sink.add_item(item).await?;
                     }

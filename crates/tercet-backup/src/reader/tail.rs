@@ -44,7 +44,9 @@ impl Source {
                     && tail.probe.history.contains(&record)
                 {
                     tail.read_lsn = lsn;
-                    tail.items.push(create_record_item(&record));
+                    let item = create_record_item(&record);
+                    self.count_disputed_record(&item);
+                    tail.items.push(item);
                 }
             }
         }

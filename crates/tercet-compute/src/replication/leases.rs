@@ -14,7 +14,8 @@ use tercet_log::lease_holder::{ClockOffset, ClockReading, LeaseHolder, LeaseId};
 use tercet_log::message::{Hello, LeaseGrant, LeaseRequest};
 use tercet_log::writer::Claim;
 use tercet_log::{
-    Epoch, LEASE_DURATION, LEASE_RENEWAL_INTERVAL, Lsn, NodeId, REPLICA_COUNT, SlotRange, Time,
+    Epoch, LEASE_DURATION, LEASE_RENEWAL_INTERVAL, Lsn, NodeId, REPLICA_COUNT, RecordHeader,
+    SlotRange, Time,
 };
 use tercet_net::{Connection, Network, Receiver, Sender};
 use tercet_wire::ClusterVersion;
@@ -40,6 +41,8 @@ pub(super) struct SharedLease {
     /// The bounds of the replicas' median clock, which are known from the first renewal on.
     min_clock_offset_ms: AtomicI64,
     max_clock_offset_ms: AtomicI64,
+    /// Backups of format 1 have no disputed times.
+    marks_disputed_times: AtomicBool,
     validity_waiters: Mutex<Vec<Waker>>,
     confirmation_waiters: Mutex<Vec<Waker>>,
     renewal_triggers: [Arc<Notify>; REPLICA_COUNT],
@@ -53,6 +56,7 @@ impl SharedLease {
             renewal_wall_clock_ms: AtomicU64::new(0),
             min_clock_offset_ms: AtomicI64::new(UNKNOWN_CLOCK_OFFSET_MS),
             max_clock_offset_ms: AtomicI64::new(UNKNOWN_CLOCK_OFFSET_MS),
+            marks_disputed_times: AtomicBool::new(false),
             validity_waiters: Mutex::default(),
             confirmation_waiters: Mutex::default(),
             renewal_triggers,
@@ -119,6 +123,15 @@ impl SharedLease {
             min_ms: self.min_clock_offset_ms.load(Relaxed),
             max_ms: self.max_clock_offset_ms.load(Relaxed),
         }
+    }
+
+    #[inline]
+    pub fn compute_timestamp_ms(&self, now: ClockReading) -> u64 {
+        let offset = self.get_clock_offset();
+        if offset.is_disputed() && self.marks_disputed_times.load(Relaxed) {
+            return RecordHeader::DISPUTED_TIMESTAMP_MS;
+        }
+        offset.compute_timestamp_ms(now)
     }
 
     pub fn get_clock_uncertainty_ms(&self, now: ClockReading) -> u64 {
@@ -426,6 +439,9 @@ impl Leases {
             let lease = &state.leases[&id];
             let find_offset = |replicas| STORAGE_CLOCKS.lock().find_median_offset(replicas);
             if let Some(offset) = state.holder.get_replicas(id).and_then(find_offset) {
+                if offset.is_disputed() && self.network.get_cluster_version() >= ClusterVersion(5) {
+                    lease.marks_disputed_times.store(true, Relaxed);
+                }
                 let old_offset = lease.get_clock_offset();
                 lease.min_clock_offset_ms.store(offset.min_ms, Relaxed);
                 lease.max_clock_offset_ms.store(offset.max_ms, Relaxed);

@@ -196,7 +196,7 @@ impl SlotLog {
         let lsn = self.last_lsn() + 1;
         self.last_lsn.store(lsn, Relaxed);
         self.count_appended_bytes(lsn, Record::HEADER_LENGTH + payload.len());
-        let timestamp_ms = self.get_clock_offset().compute_timestamp_ms(now);
+        let timestamp_ms = self.lease.compute_timestamp_ms(now);
         let header = RecordHeader { slot: self.slot, epoch: self.epoch, lsn, kind, timestamp_ms };
         self.appender.append(header, payload, now.monotonic);
         if self.status() == SlotStatus::Stalled {

@@ -28,6 +28,10 @@ impl ClockOffset {
         other.min_ms - self.max_ms > MAX_CLOCK_SKEW_MS
     }
 
+    pub fn is_disputed(self) -> bool {
+        self.get_width_ms() > MAX_CLOCK_SKEW_MS
+    }
+
     fn get_width_ms(self) -> i64 {
         self.max_ms - self.min_ms
     }
@@ -44,7 +48,7 @@ impl ClockOffset {
     /// The timestamp of a record, which a restore compares with the storage nodes' time. In doubt
     /// it is the earlier bound: a backup's increments limit that error, but not the opposite one.
     pub fn compute_timestamp_ms(self, now: ClockReading) -> u64 {
-        if self.get_width_ms() > MAX_CLOCK_SKEW_MS {
+        if self.is_disputed() {
             return now.resolve_wall_clock_ms(self.min_ms);
         }
         self.clamp_wall_clock_ms(now)

@@ -182,14 +182,7 @@ fn restore_refuses_a_time_that_was_disputed_while_no_backup_command_ran() {
     archiver.wait_for_time_ranges(&cluster, 2);
     archiver.stop(&mut cluster);
     let restore = ["restore", &archiver.location, "--overwrite", "--time", &time];
-    let is_restored = cluster.build_command(&restore).output().unwrap().status.success();
-    let is_wrong =
-        is_restored && cluster.connect().call_until_success(["GET", "key"]) == "second".into();
-    tercet_testkit::expect_known_failure(if is_wrong {
-        Err("a later write was restored".into())
-    } else {
-        Ok(())
-    });
+    assert_fails_with(cluster.build_command(&restore), "no complete backup that covers");
 }
 
 #[test]

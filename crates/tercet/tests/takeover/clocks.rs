@@ -236,6 +236,32 @@ fn ttl_from_a_stopped_zone_is_withdrawn_after_a_crash_of_the_owner() {
     tercet_testkit::allow_known_failure(outcome);
 }
 
+/// The owner ends its epoch to withdraw the write, and only a controller can start the next.
+#[test]
+fn owner_whose_clocks_had_stopped_serves_without_controllers() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let clock = ShiftedClock::create(&cluster.directory().join("clock"), 0);
+    let node = cluster.find_nodes(Role::Compute)[0];
+    clock.apply_to_node(cluster.node_mut(node));
+    restart_until_ready(&mut cluster, node);
+    let mut client = cluster.connect();
+    client.call_until_success(["SET", "key", "old"]);
+    let mut connections = [(); 8].map(|()| client.connect_to_owner("key").unwrap());
+    cluster.kill_nodes(&cluster.find_nodes(Role::Controller));
+    cluster.pause(node);
+    let pause_start = std::time::Instant::now();
+    std::thread::sleep(Duration::from_secs(2));
+    connections.iter_mut().for_each(|connection| _ = connection.send(["SET", "key", "new"]));
+    let offset_ms = 50 - pause_start.elapsed().as_millis() as i64;
+    clock.set_offsets(offset_ms, offset_ms);
+    cluster.resume(node);
+    std::thread::sleep(Duration::from_secs(10));
+    let reply = Connection::open(&cluster.node(node).address)
+        .and_then(|mut connection| connection.try_call(["GET", "key"]));
+    let is_served = reply.as_ref().is_ok_and(|reply| reply.as_error().is_none());
+    tercet_testkit::allow_known_failure(is_served.then_some(()).ok_or(format!("{reply:?}")));
+}
+
 #[test]
 fn earlier_clock_step_ends_no_epoch_at_a_reconnection() {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
