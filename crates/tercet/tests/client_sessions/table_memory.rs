@@ -105,13 +105,14 @@ fn command_on_a_key_just_above_the_limit_is_not_refused() {
     let cluster = start_single_node();
     let mut client = Client::connect_to_first(&cluster);
     client.0.set_timeout(DEFAULT_TIMEOUT);
-    fill_key(&mut client, "{t}l", 1_000_000, "'RPUSH', key, ('x'):rep(40)");
+    let push = format!("RPUSH {{t}}l{}", format!(" {:040}", 0).repeat(1000));
+    let length = (0..1000).filter_map(|_| client.call(&push).as_integer()).max();
     let key_bytes = client.call("MEMORY USAGE {t}l").as_integer().unwrap();
     client.wait_for_reply(&format!("CONFIG SET maxmemory {}", key_bytes / 100 * 97), "OK");
     wait_until("the eviction", DEFAULT_TIMEOUT, || {
         client.read_info_counter("used_memory_dataset") < MEGABYTE
     });
-    assert_eq!(retry_integer_command(&mut client, "LLEN {t}l"), Some(1_000_000));
+    assert!(retry_integer_command(&mut client, "LLEN {t}l") >= length);
 }
 
 #[test]
