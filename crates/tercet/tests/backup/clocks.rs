@@ -179,7 +179,10 @@ fn restore_refuses_a_time_that_was_disputed_while_no_backup_command_ran() {
     let time = write_without_third_zone(&mut cluster);
     clock.set_offsets(0, 0);
     let archiver = Archiver::start(&mut cluster, "1h");
-    archiver.wait_for_time_ranges(&cluster, 2);
+    wait_until("a time range of each backup", DEFAULT_TIMEOUT, || {
+        let listing = cluster.run_command(&["list-backups", &archiver.location]);
+        listing.split("all writes before").filter(|lines| lines.contains("--time")).count() == 2
+    });
     archiver.stop(&mut cluster);
     let restore = ["restore", &archiver.location, "--overwrite", "--time", &time];
     assert_fails_with(cluster.build_command(&restore), "no complete backup that covers");
