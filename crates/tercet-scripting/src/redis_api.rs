@@ -54,6 +54,8 @@ pub(crate) fn push_api_table(lua: Lua) {
         ("setresp", set_protocol),
         ("set_repl", check_replication_mode),
         ("replicate_commands", confirm_effect_replication),
+        ("breakpoint", ignore_breakpoint),
+        ("debug", ignore_debug_message),
     ]);
 }
 
@@ -223,6 +225,16 @@ extern "C-unwind" fn check_replication_mode(lua: Lua) -> c_int {
 extern "C-unwind" fn confirm_effect_replication(lua: Lua) -> c_int {
     lua.push_boolean(true);
     1
+}
+
+/// As in Redis without a debugging session.
+extern "C-unwind" fn ignore_breakpoint(lua: Lua) -> c_int {
+    lua.push_boolean(false);
+    1
+}
+
+extern "C-unwind" fn ignore_debug_message(_: Lua) -> c_int {
+    0
 }
 
 extern "C-unwind" fn write_log(lua: Lua) -> c_int {

@@ -185,7 +185,7 @@ pub(super) fn define_groups() -> Vec<Group> {
                 define_refused("acl|load", 2, "admin noscript loading stale", NO_ACL_FILE),
                 define_server("acl|log", -2, "admin noscript loading stale", AclLog),
                 define_refused("acl|save", 2, "admin noscript loading stale", NO_ACL_FILE),
-                define_server("acl|setuser", -3, "admin noscript loading stale", AclSetUser).with_tips("request_policy:all_nodes response_policy:all_succeeded").with_difference("Applies to the whole cluster, and is durable."),
+                define_server("acl|setuser", -3, "admin noscript loading stale", AclSetUser).with_tips("request_policy:all_nodes response_policy:all_succeeded").with_difference("Applies to the whole cluster, and is durable. `%RW~*` is the same as `~*`, and may follow it."),
                 define_server("acl|users", 2, "admin noscript loading stale", AclUsers),
                 define_server("acl|whoami", 2, "noscript loading stale", AclWhoAmI),
             ]),

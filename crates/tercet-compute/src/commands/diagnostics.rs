@@ -26,6 +26,7 @@ impl ServerContext<'_> {
         if !expiry_time.is_zero() && expiry_time.abs_diff(time) > MIN_CLOCK_CORRECTION {
             time = expiry_time;
         }
+        let time = *self.execution.reported_time.get_or_insert(time);
         self.reply.write_array_header(2);
         self.reply.write_bulk_integer(time.as_secs());
         self.reply.write_bulk_integer(time.subsec_micros());

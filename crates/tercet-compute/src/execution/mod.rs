@@ -92,6 +92,8 @@ pub(crate) struct Execution {
     now: ClockReading,
     /// Fixed, so that no key expires in the middle of a transaction or script.
     now_ms: u64,
+    /// The first reply to TIME. As in Redis, the rest of a transaction or script gets the same.
+    pub reported_time: Option<std::time::Duration>,
     /// As of `now_ms`.
     clock_offset: Option<ClockOffset>,
     has_relative_deadline: bool,
@@ -155,6 +157,7 @@ impl Execution {
             writer,
             now,
             now_ms: 0,
+            reported_time: None,
             clock_offset: None,
             has_relative_deadline: false,
             max_clock_ms: settings.max_clock_ms,

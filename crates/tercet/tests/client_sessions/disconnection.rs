@@ -220,7 +220,7 @@ fn parked_write_before_a_long_pipeline_is_discarded() {
 
 #[test]
 fn running_script_keeps_the_permissions_with_which_it_started() {
-    const WAIT: &str = "local function now() local t = redis.call(\"TIME\") return t[1] * 1e6 + t[2] end \
+    const WAIT: &str = "local function now() redis.call(\"TIME\") return os.clock() * 1e6 end \
                         local deadline = now() + ARGV[1] while now() < deadline do end";
     let cluster = start_single_node();
     let [mut admin, mut client, mut other] = [(); 3].map(|()| Client::connect_to_first(&cluster));

@@ -118,7 +118,9 @@ fn script_that_waits_for_a_fetch_is_not_busy() {
     });
     client.assert_replies("CONFIG SET maxmemory 0", "+OK");
     // The loop makes it a running script. Storage is paused before it ends.
-    let script = "repeat local time = redis.call(\"TIME\") until time[1] * 1e6 + time[2] > tonumber(ARGV[1]) \
+    let script = "local time = redis.call(\"TIME\") \
+                  local deadline = os.clock() + (ARGV[1] - time[1] * 1e6 - time[2]) / 1e6 \
+                  repeat redis.call(\"TIME\") until os.clock() > deadline \
                   return redis.call(\"STRLEN\", \"{t}evicted\")";
     let fetch_time = SystemTime::now() + Duration::from_millis(200);
     let fetch_time_us = fetch_time.duration_since(UNIX_EPOCH).unwrap().as_micros();

@@ -194,3 +194,19 @@ fn large_keys_of_a_script_or_transaction_may_together_exceed_the_memory_limit() 
         [(); 8].map(|()| client.receive())[7].as_array().is_some()
     });
 }
+
+#[test]
+fn time_is_constant_within_a_transaction_or_script() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    let script = "EVAL 'local time = redis.call(\"TIME\") for i = 1, 1e6 do end \
+        return {time, redis.call(\"TIME\")}' 0";
+    let reply = client.call(script);
+    let script_times = reply.as_array().unwrap();
+    assert_eq!(script_times[0], script_times[1]);
+    client.assert_replies(&format!("MULTI\nTIME\n{script}"), "+OK | +QUEUED | +QUEUED");
+    let reply = client.call("EXEC");
+    let Some([time, later_times]) = reply.as_array() else { panic!("EXEC returned {reply:?}") };
+    assert_eq!(*time, later_times.as_array().unwrap()[1]);
+    assert_ne!(*time, script_times[0]);
+}
