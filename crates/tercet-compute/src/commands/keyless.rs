@@ -64,6 +64,29 @@ impl Confirmation {
     }
 }
 
+/// Which retry a library may be led to, if it repeats commands out of order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Retry {
+    /// The command concerns this node, and another would give a wrong answer.
+    Never,
+    /// Only the client knows whether a script was meant for this node.
+    WithSameRoute,
+    OnAnyNode,
+}
+
+impl Retry {
+    fn from_command(spec: &CommandSpec) -> Self {
+        use ServerCommand::*;
+        match spec.handler {
+            Handler::Server(Publish) => Self::OnAnyNode,
+            Handler::Server(Eval | EvalRo | EvalSha | EvalShaRo | Fcall | FcallRo) => {
+                Self::WithSameRoute
+            }
+            _ => Self::Never,
+        }
+    }
+}
+
 impl SessionState {
     /// Statistics that need no credentials stay available in an outage.
     pub(super) fn needs_confirmed_statistics(&self) -> bool {
@@ -77,8 +100,11 @@ impl SessionState {
         commands: impl IntoIterator<Item = &CommandSpec>,
     ) -> CommandResult {
         let (node, arrival) = (self.node, self.earlier_arrival);
-        let confirmations = commands.into_iter().map(|spec| Confirmation::from_command(spec, self));
-        let confirmation = confirmations.max().unwrap_or(Confirmation::Skipped);
+        let (mut confirmation, mut retry) = (Confirmation::Skipped, Retry::OnAnyNode);
+        for spec in commands {
+            confirmation = confirmation.max(Confirmation::from_command(spec, self));
+            retry = retry.min(Retry::from_command(spec));
+        }
         let input_bytes = self.client.activity.input_bytes.get();
         match confirmation {
             Confirmation::Skipped if !node.may_have_stale_metadata(arrival.monotonic) => {
@@ -92,7 +118,7 @@ impl SessionState {
                 return Ok(());
             }
             Confirmation::Attempted => _ = Box::pin(self.confirm_metadata()).await,
-            Confirmation::Required => Box::pin(self.require_confirmation()).await?,
+            Confirmation::Required => Box::pin(self.require_confirmation(retry)).await?,
         }
         // As without a wait, CLIENT LIST counts the running request in `qbuf`.
         self.client.activity.input_bytes.set(input_bytes);
@@ -107,14 +133,14 @@ impl SessionState {
         is_confirmed
     }
 
-    async fn require_confirmation(&mut self) -> CommandResult {
+    async fn require_confirmation(&mut self, retry: Retry) -> CommandResult {
         while !self.confirm_metadata().await {
             if self.client.is_close_requested() {
                 return Err(make_unconfirmed_error("ERR"));
             }
             if self.node.is_confirmation_overdue() {
                 let error =
-                    self.find_retryable_error().await.ok_or(make_unconfirmed_error("ERR"))?;
+                    self.find_retryable_error(retry).await.ok_or(make_unconfirmed_error("ERR"))?;
                 // If the command may write, this refuses the rest of its pipeline.
                 self.record_operation_error(&CommandError::TryAgain(error.to_string().into()));
                 return Err(error);
@@ -126,7 +152,7 @@ impl SessionState {
 
     /// An error that makes the client reload its map and repeat the command, unless the retry could
     /// follow the client's later commands.
-    async fn find_retryable_error(&self) -> Option<CommandError> {
+    async fn find_retryable_error(&self, retry: Retry) -> Option<CommandError> {
         let (idle_time, needs_redirect) = match self.client.details.lock().get_library() {
             // These leave a node that has closed its connections.
             library if library == "ioredis" || self.is_fred => return None,
@@ -139,12 +165,13 @@ impl SessionState {
         let node = self.node;
         // Part of a pipeline that arrived before the outage may have executed, and would be repeated.
         if node.get_unconfirmed_duration(self.earlier_arrival.monotonic) < LONG_OUTAGE
+            || retry == Retry::Never
             || !node.has_peer_with_slots()
             || !self.is_client_awaiting_reply(idle_time).await
         {
             return None;
         }
-        if !needs_redirect {
+        if !needs_redirect || retry != Retry::OnAnyNode {
             return Some(make_unconfirmed_error("CLUSTERDOWN"));
         }
         let ranges = node.controller.get_topology().get_advertised_ranges();

@@ -244,7 +244,7 @@ fn client_without_keys_is_told_to_leave_a_partitioned_zone() {
     let mut client = connect_to_isolated_owner(&cluster, Cluster::pause);
     for (library, code) in [("", "CLUSTERDOWN"), ("redis-rs", "MOVED"), ("GlidePy", "MOVED")] {
         assert!(client.0.call(["CLIENT", "SETINFO", "LIB-NAME", library]).is_ok());
-        for command in ["PUBLISH k message", "EVAL return 0"] {
+        for (command, code) in [("PUBLISH k message", code), ("EVAL return 0", "CLUSTERDOWN")] {
             client.wait_for_reply(command, code);
             // The retry of the first command would follow the second.
             client.send(&format!("{command}\n{command}"));
@@ -253,6 +253,10 @@ fn client_without_keys_is_told_to_leave_a_partitioned_zone() {
         }
     }
     let mut client = Client::connect(&address).set_library("redis-rs", "1");
+    // Another node must not answer these.
+    for command in ["SCAN 0", "CLIENT KILL ID 1"] {
+        client.assert_replies(command, "-ERR This node cannot...");
+    }
     let reply = client.call("PUBLISH k first\nPUBLISH k second");
     let error = reply.as_error().filter(|error| error.starts_with("ERR This node cannot"));
     tercet_testkit::expect_known_failure(error.map_or(Ok(()), |error| Err(error.into())));
