@@ -8,8 +8,10 @@
   script helpers recover from NOSCRIPT. Test: `first_eval_does_not_wait_for_the_controllers`.
 - **Full store:** from cluster version 5, a loaded script that does not fit is sent once to the caches of the running nodes. Replacing
   a young script would only lose that one. Test: `script_loaded_into_a_full_store_is_known_to_the_next_owner`.
-  A node that started later, or was down, lacked it, so a rolling restart lost it. Such a node now fetches these scripts from three peers.
-- **Notes:** independent testing found that an unreachable node then delayed the queue by 1 s for each script. It is now skipped for 10 s.
+  A node that started later, or was down, lacked it, so a rolling restart lost it. A starting node now fetches these scripts from three peers,
+  and a sender repeats them for a peer that it has missed. A fetch after each return did not suffice, as independent review showed: a paused node may never see that it
+  was down. Test: `peer_that_was_silent_gets_every_script_that_exceeds_the_store`.
+- **Notes:** independent testing found that an unreachable node then delayed the queue by 1 s for each script. It is now skipped until it answers.
   Test: `silent_peer_does_not_delay_each_script_that_exceeds_the_store`.
 - **Still open:** a crash before the controllers have the script, and a restart of all nodes that have such a copy. A reply that waits for no copy can
   always lose its script, and so can a bounded store. Valkey 9.1 loses every script in a restart, and its replicas have none. These options were not built:

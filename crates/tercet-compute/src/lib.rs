@@ -127,7 +127,7 @@ async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
     tracing::info!(address = node.config.node.listen, "serving clients");
     maintenance_thread.spawn(node.scripts.store_scripts());
     maintenance_thread.spawn(async move {
-        tokio::task::spawn_local(node.scripts.fetch_missed_scripts());
+        tokio::task::spawn_local(node.scripts.exchange_missed_scripts());
         tokio::task::spawn_local(key_rankings::collect_key_statistics(node));
         maintenance::spawn_tasks(
             node,

@@ -21,7 +21,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::metadata::UPDATE_TIMEOUT;
 use crate::metadata_encoding::{decode_prefix, encode_value};
 use crate::replication::read_clocks;
-use crate::script_sharing::{fetch_scripts, send_script};
+use crate::script_sharing::{MissedCounts, fetch_scripts, resend_scripts, send_script};
 
 const KEY_PREFIX: &str = "compute/scripts/";
 /// The most scripts and bytes of each [`Retention`]. Redis 7.4 also keeps 500 scripts from EVAL.
@@ -30,6 +30,7 @@ const CAPACITIES: [(usize, usize); 2] = [(500, 1 << 20), (2000, 6 << 20)];
 const MIN_REPLACEMENT_AGE: Duration = Duration::from_secs(600);
 /// SCRIPT LOAD stops waiting once scripts have been queued for this long without interruption.
 const MAX_STORE_WAIT: Duration = Duration::from_millis(500);
+const RESEND_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct ScriptStore {
     pub cache: ScriptCache,
@@ -40,6 +41,7 @@ pub(crate) struct ScriptStore {
     queue_start: watch::Sender<Option<Instant>>,
     /// Keeps a script that is being stored from surviving SCRIPT FLUSH.
     update_lock: Mutex<()>,
+    missed_counts: MissedCounts,
 }
 
 /// Precedes the source in an entry's value.
@@ -124,6 +126,7 @@ impl ScriptStore {
             node_id,
             queue_start: Default::default(),
             update_lock: Mutex::default(),
+            missed_counts: MissedCounts::default(),
         }
     }
 
@@ -163,7 +166,6 @@ impl ScriptStore {
     pub async fn store_scripts(&self) {
         let ScriptStore { queue_start, update_lock, .. } = self;
         let (mut receiver, mut listing) = (queue_start.subscribe(), Listing::default());
-        let mut timeout_times = Default::default();
         while receiver.wait_for(Option::is_some).await.is_ok() {
             let guard = update_lock.lock().await;
             if let Some((digest, retention, source)) = self.cache.take_change() {
@@ -173,8 +175,14 @@ impl ScriptStore {
                 {
                     let (topology, source) =
                         (self.controller.get_topology(), Bytes::from_owner(source));
-                    send_script(&self.network, &topology, self.node_id, source, &mut timeout_times)
-                        .await;
+                    send_script(
+                        &self.network,
+                        &topology,
+                        self.node_id,
+                        source,
+                        &self.missed_counts,
+                    )
+                    .await;
                 }
             } else {
                 // A change since `take_change` has found the queue started, and did not wake it.
@@ -187,16 +195,13 @@ impl ScriptStore {
         }
     }
 
-    /// Fetches the scripts that only other nodes have, now and each time that this node has been down.
-    pub async fn fetch_missed_scripts(&self) {
-        let mut topologies = self.controller.watch_topology();
-        let is_up = |topology: &Arc<Topology>| {
-            topology.compute_nodes.get(&self.node_id).is_some_and(|node| !node.is_down)
-        };
-        while topologies.wait_for(is_up).await.is_ok() {
-            let topology = self.controller.get_topology();
-            let fetch = fetch_scripts(&self.network, &topology, self.node_id, &self.cache);
-            tokio::join!(fetch, async { _ = topologies.wait_for(|new| !is_up(new)).await });
+    /// Fetches the scripts that only other nodes have, and then keeps sending those that peers have missed.
+    pub async fn exchange_missed_scripts(&self) {
+        let Self { network, controller, cache, missed_counts, .. } = self;
+        fetch_scripts(network, &controller.get_topology(), self.node_id, cache).await;
+        loop {
+            tokio::time::sleep(RESEND_INTERVAL).await;
+            resend_scripts(network, &controller.get_topology(), cache, missed_counts).await;
         }
     }
 

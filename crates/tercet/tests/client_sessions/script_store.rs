@@ -218,3 +218,29 @@ fn silent_peer_does_not_delay_each_script_that_exceeds_the_store() {
     requests.iter().for_each(|request| other.wait_for_reply(request, "[1]"));
     assert!(start.elapsed() < Duration::from_secs(15), "{:?}", start.elapsed());
 }
+
+#[test]
+fn peer_that_was_silent_gets_every_script_that_exceeds_the_store() {
+    let cluster = Cluster::builder().compute_nodes(2).start();
+    let peer = cluster.find_nodes(Role::Compute)[1];
+    let [mut client, mut other] = Client::connect_to_all(&cluster).try_into().ok().unwrap();
+    let mut observer = Client::connect_to_first(&cluster);
+    let (padding, mut index) = (" ".repeat(500_000), 0);
+    let mut load_script = || {
+        index += 1;
+        let reply = client.0.call(["SCRIPT", "LOAD", &format!("return {index}{padding}")]);
+        format!("SCRIPT EXISTS {}", reply.as_str().unwrap())
+    };
+    (0..12).for_each(|_| other.wait_for_reply(&load_script(), "[1]"));
+    for _ in 0..3 {
+        cluster.pause(peer);
+        let mut requests = vec![load_script()];
+        observer.wait_for_reply("CLUSTER NODES", "master,fail");
+        // The first copy times out.
+        std::thread::sleep(Duration::from_secs(1));
+        requests.push(load_script());
+        cluster.resume(peer);
+        requests.iter().for_each(|request| other.wait_for_reply(request, "[1]"));
+        other.wait_for_reply(&load_script(), "[1]");
+    }
+}
