@@ -181,7 +181,7 @@ fn scan_of_redis_py_is_complete_if_the_first_calls_reach_the_last_slots() {
 
 #[test]
 fn scan_of_an_unnamed_client_is_complete_if_the_first_calls_reach_the_last_slots() {
-    tercet_testkit::allow_known_failure(match count_keys_missed_after_first_calls("") {
+    expect_known_failure(match count_keys_missed_after_first_calls("") {
         0 => Ok(()),
         missing_count => Err(format!("SCAN omitted {missing_count} keys")),
     });
