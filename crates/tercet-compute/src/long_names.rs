@@ -7,8 +7,8 @@ use tercet_net::threads::spawn_runtime;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-/// The slowest pattern takes about 0.1 ms for a name of this length.
-const MAX_INLINE_NAME_BYTES: usize = 4096;
+/// The slowest pattern takes about 0.4 ms for a name of this length.
+const MAX_INLINE_NAME_BYTES: usize = 16 << 10;
 
 static RUNTIME: LazyLock<Option<Handle>> = LazyLock::new(|| spawn_runtime("glob".to_owned()).ok());
 static THREAD_PERMITS: Semaphore = Semaphore::const_new(8);

@@ -78,22 +78,22 @@ impl Bus {
         }
     }
 
-    /// [`Self::publish`] for a `channel` of any length.
+    /// [`Self::publish`], except that another thread matches a long `channel`.
     pub async fn match_and_publish(
         &self,
         scope: PublishScope,
         channel: &[u8],
         payload: &[u8],
     ) -> usize {
-        let patterns = match scope {
-            PublishScope::Shard => Vec::new(),
-            _ => self.subscriptions.find_slow_matches(channel).await,
-        };
-        self.publish(scope, channel, payload)
-            + self.subscriptions.deliver_to_patterns(&patterns, channel, payload)
+        if scope != PublishScope::Cluster {
+            return self.publish(scope, channel, payload);
+        }
+        let matches = self.subscriptions.find_slow_matches(channel).await;
+        self.broadcast(channel, payload);
+        self.subscriptions.deliver_with_matches(channel, payload, matches)
     }
 
-    /// Returns the number of receivers on this node. `channel` must not be a [long name](crate::long_names).
+    /// Returns the number of receivers on this node.
     pub fn publish(&self, scope: PublishScope, channel: &[u8], payload: &[u8]) -> usize {
         match scope {
             PublishScope::Shard => {
@@ -170,7 +170,7 @@ impl Bus {
     }
 
     async fn handle_message(&self, message: &Arc<BusMessage>, must_relay: bool) {
-        let patterns = self.subscriptions.find_slow_matches(&message.channel).await;
+        let matches = self.subscriptions.find_slow_matches(&message.channel).await;
         let (publisher, incarnation) = message.publisher;
         let mut received = self.received.lock();
         let last = received.entry(publisher).or_default();
@@ -180,8 +180,7 @@ impl Bus {
             return;
         }
         *last = (incarnation, message.sequence);
-        self.subscriptions.deliver(&message.channel, &message.payload);
-        self.subscriptions.deliver_to_patterns(&patterns, &message.channel, &message.payload);
+        self.subscriptions.deliver_with_matches(&message.channel, &message.payload, matches);
         if must_relay {
             self.enqueue_message(&self.outgoing.lock(), message, |route| {
                 route == Route::GroupMember

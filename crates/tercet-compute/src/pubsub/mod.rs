@@ -71,6 +71,8 @@ impl ChannelKind {
 type Name = SmallVec<[u8; 32]>;
 /// Sorted by client ID.
 type Subscribers = SmallVec<[Arc<Client>; 1]>;
+/// The result of [`Subscriptions::find_slow_matches`]. With `None`, delivery matches every pattern.
+type SlowMatches = Option<Vec<Vec<u8>>>;
 
 #[derive(Default)]
 struct Registry {
@@ -173,40 +175,31 @@ impl Subscriptions {
         std::iter::successors(find_slot(range.first), |slot| find_slot(slot + 1)).collect()
     }
 
-    /// The matching patterns that [`Self::deliver`] omits for a long `channel`.
-    pub async fn find_slow_matches(&self, channel: &[u8]) -> Vec<Vec<u8>> {
+    /// If some patterns are slow for `channel`, finds those that match on another thread.
+    pub async fn find_slow_matches(&self, channel: &[u8]) -> SlowMatches {
         if !is_long_name(channel) {
-            return Vec::new();
+            return None;
         }
         let patterns = self.registry.read().patterns.copy_slow_candidates(channel);
         if patterns.is_empty() {
-            return patterns;
+            return None;
         }
-        Box::pin(filter_patterns(patterns, channel.to_vec())).await
+        Some(Box::pin(filter_patterns(patterns, channel.to_vec())).await)
     }
 
-    /// `patterns` are from [`Self::find_slow_matches`]. Returns the number of receivers.
-    pub fn deliver_to_patterns(
-        &self,
-        patterns: &[Vec<u8>],
-        channel: &[u8],
-        payload: &[u8],
-    ) -> usize {
-        let push_message = |pattern: &Vec<u8>| {
-            let registry = self.registry.read();
-            let subscribers = registry.get_subscribers(ChannelKind::Pattern, pattern);
-            push_to_all(subscribers, &[b"pmessage", pattern, channel, payload])
-        };
-        patterns.iter().map(push_message).sum()
-    }
-
-    /// Delivers to this node's channel and pattern subscribers, and returns their number. A long
-    /// `channel` also needs [`Self::deliver_to_patterns`].
+    /// Delivers to this node's channel and pattern subscribers, and returns their number.
     pub fn deliver(&self, channel: &[u8], payload: &[u8]) -> usize {
+        self.deliver_with_matches(channel, payload, None)
+    }
+
+    fn deliver_with_matches(&self, channel: &[u8], payload: &[u8], matches: SlowMatches) -> usize {
         let registry = self.registry.read();
         let subscribers = registry.get_subscribers(ChannelKind::Global, channel);
         let mut receiver_count = push_to_all(subscribers, &[b"message", channel, payload]);
-        for pattern in registry.patterns.find_matches(channel) {
+        let slow_patterns = matches.iter().flatten().map(Vec::as_slice);
+        for pattern in
+            registry.patterns.find_matches(channel, matches.is_none()).chain(slow_patterns)
+        {
             let subscribers = registry.get_subscribers(ChannelKind::Pattern, pattern);
             receiver_count += push_to_all(subscribers, &[b"pmessage", pattern, channel, payload]);
         }
@@ -248,7 +241,7 @@ impl Subscriptions {
     pub fn count_receivers(&self, channel: &[u8]) -> usize {
         let registry = self.registry.read();
         let count_subscribers = |kind, name| registry.get_subscribers(kind, name).len();
-        let patterns = registry.patterns.find_matches(channel);
+        let patterns = registry.patterns.find_matches(channel, true);
         count_subscribers(ChannelKind::Global, channel)
             + patterns.map(|name| count_subscribers(ChannelKind::Pattern, name)).sum::<usize>()
     }

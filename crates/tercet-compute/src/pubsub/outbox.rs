@@ -149,6 +149,7 @@ async fn publish_messages(bus: &Bus, messages: Vec<Message>) {
             continue;
         }
         let (channel, payload) = bytes.split_at(*channel_length);
-        bus.match_and_publish(*scope, channel, payload).await;
+        // The queue has no limit, so writes must not continue during a slow pattern match.
+        bus.publish(*scope, channel, payload);
     }
 }

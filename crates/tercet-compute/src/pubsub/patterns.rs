@@ -47,10 +47,11 @@ impl PatternIndex {
         })
     }
 
-    /// Omits the patterns of [`Self::copy_slow_candidates`].
-    pub fn find_matches(&self, channel: &[u8]) -> impl Iterator<Item = &[u8]> {
+    /// Omits the patterns of [`Self::copy_slow_candidates`], unless it `includes_slow` ones.
+    pub fn find_matches(&self, channel: &[u8], includes_slow: bool) -> impl Iterator<Item = &[u8]> {
         let is_match = move |&(pattern, length): &(&[u8], usize)| {
-            !is_match_slow(pattern, channel) && matches_glob(&pattern[length..], &channel[length..])
+            (includes_slow || !is_match_slow(pattern, channel))
+                && matches_glob(&pattern[length..], &channel[length..])
         };
         self.find_candidates(channel).filter(is_match).map(|(pattern, _)| pattern)
     }
@@ -78,7 +79,7 @@ mod tests {
             for channel in ["", "a", "a*", "a\\", "ab", "abc", "b", &long_name].map(str::as_bytes) {
                 let mut expected = patterns.clone();
                 expected.retain(|pattern| matches_glob(pattern, channel));
-                let mut actual = Vec::from_iter(index.find_matches(channel));
+                let mut actual = Vec::from_iter(index.find_matches(channel, true));
                 expected.sort_unstable();
                 actual.sort_unstable();
                 assert_eq!(actual, expected);

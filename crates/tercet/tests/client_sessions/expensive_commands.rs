@@ -185,12 +185,19 @@ fn sort_with_a_limit_returns_a_range_of_the_whole_result() {
 
 /// The event loop's time for a PUBLISH, without and with a subscribed pattern.
 fn measure_pattern_match(channel_length: usize) -> (Duration, Duration) {
+    measure_publishing_command(&["PUBLISH"], channel_length)
+}
+
+fn measure_publishing_command(command: &[&str], channel_length: usize) -> (Duration, Duration) {
     let cluster = configure_single_node().threads(1).start();
     let [mut publisher, mut subscriber] = [(); 2].map(|()| Client::connect_to_first(&cluster));
     let channel = "a".repeat(channel_length);
     let mut measure_publish = || {
         let start_time = read_cpu_time(&cluster, "event-loop");
-        assert_eq!(publisher.0.call(["PUBLISH", &channel, "message"]).as_integer(), Some(0));
+        assert_eq!(
+            publisher.0.call([command, &[&channel, "message"]].concat()).as_integer(),
+            Some(0)
+        );
         // The kernel accounts for a thread's CPU time when it sleeps.
         std::thread::sleep(Duration::from_millis(50));
         read_cpu_time(&cluster, "event-loop") - start_time
@@ -224,6 +231,15 @@ fn event_loop_matches_no_pattern_against_a_long_channel() {
 }
 
 #[test]
+fn event_loop_matches_no_pattern_against_a_long_channel_of_a_script() {
+    let command = ["EVAL", "return redis.call('PUBLISH', ARGV[1], ARGV[2])", "0"];
+    let (baseline, duration) = measure_publishing_command(&command, 8 << 20);
+    let is_blocked = duration > baseline + Duration::from_millis(50);
+    let symptom = format!("EVAL used the event loop for {duration:?} instead of {baseline:?}");
+    tercet_testkit::allow_known_failure(if is_blocked { Err(symptom) } else { Ok(()) });
+}
+
+#[test]
 fn event_loop_matches_no_pattern_against_a_long_name_in_a_listing() {
     let cluster = configure_single_node().threads(1).start();
     let [mut client, mut subscriber] = [(); 2].map(|()| Client::connect_to_first(&cluster));
@@ -248,7 +264,7 @@ fn patterns_match_long_keys_and_channels() {
     let owner = cluster.node(cluster.find_owner("t")).address.clone();
     let mut client = Client::connect(&owner);
     let pattern = format!("*{}b*", "a?".repeat(500));
-    let [matching, other] = ["b", "c"].map(|end| format!("{{t}}{}{end}", "a".repeat(10_000)));
+    let [matching, other] = ["b", "c"].map(|end| format!("{{t}}{}{end}", "a".repeat(20_000)));
     let mut subscribers = Client::connect_to_all(&cluster);
     for subscriber in &mut subscribers {
         assert_eq!(subscriber.0.call(["PSUBSCRIBE", &pattern]).as_error(), None);
