@@ -58,6 +58,31 @@ fn cold_slot_on_slow_storage_is_served_within_the_outage_limit() {
     allow_known_failure(if is_refused { Err(symptom) } else { Ok(()) });
 }
 
+/// Without controllers, the paused node is never recorded as down.
+#[test]
+fn silent_replica_does_not_delay_the_confirmation_of_a_read() {
+    let cluster = start_cluster();
+    let mut client = cluster.connect();
+    let keys = Vec::from_iter((0..10).map(|index| format!("{{t}}{index}")));
+    keys.iter().for_each(|key| _ = client.call_until_success(["SET", key, "value"]));
+    client.call_until_success(["CONFIG", "SET", "maxmemory", "1"]);
+    let mut connection = client.connect_to_owner("t").unwrap();
+    connection.set_timeout(tercet_testkit::DEFAULT_TIMEOUT);
+    cluster.kill_nodes(&cluster.find_nodes(Role::Controller));
+    let mut max_delay = Duration::ZERO;
+    for node in cluster.find_nodes(Role::Storage).into_iter().skip(1) {
+        // The names are evicted meanwhile.
+        std::thread::sleep(Duration::from_secs(2));
+        cluster.pause(node);
+        let start_time = Instant::now();
+        _ = connection.try_call(["KEYS", "{t}*"]);
+        max_delay = max_delay.max(start_time.elapsed());
+        cluster.resume(node);
+    }
+    let is_late = max_delay >= Duration::from_millis(50);
+    allow_known_failure(if is_late { Err(format!("KEYS took {max_delay:?}")) } else { Ok(()) });
+}
+
 #[test]
 fn keys_in_a_script_does_not_lock_a_cold_slot_beyond_the_outage_limit() {
     let mut cluster = start_cluster();
