@@ -142,6 +142,9 @@ impl ResidencyManager {
                 FetchedKey::Large { estimated_bytes } => key_bytes = Some(estimated_bytes),
             }
         }
+        if key_bytes.is_some_and(|bytes| self.is_oversized(bytes)) {
+            table.allow_partial_eviction(&ticket);
+        }
         if let Some(target) = self.get_read_target(slot) {
             self.join_fetch(target, table, &key, needs_value(members));
         }

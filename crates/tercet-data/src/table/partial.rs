@@ -8,6 +8,7 @@
 use std::ops::RangeInclusive;
 
 use super::fingerprints::State;
+use super::residency::LoadState;
 use super::{FetchTicket, Footprint, LoadedKey, MissingNames, Residency, SlotTable, has_passed};
 use crate::entry::Entry;
 use crate::hash_index::Position;
@@ -26,8 +27,6 @@ pub(super) struct MemberState {
     needs_sample: bool,
     /// Its part of `SlotTable::absent_member_bytes`.
     pub absent_bytes: usize,
-    /// See [`SlotTable::allow_partial_eviction`].
-    is_evictable: bool,
 }
 
 /// Copies `member` from `source` to `target`, and returns whether `source` has it.
@@ -154,22 +153,32 @@ impl SlotTable {
         self.absent_member_bytes = self.absent_member_bytes + new_bytes - old_bytes;
     }
 
-    /// For a key that no load is expected to complete. If it is partial, eviction may remove it and
+    /// For a key that no load is expected to complete. Once it is partial, eviction may remove it and
     /// revoke its ticket, unless [`Self::mark_loading`] was called.
     pub fn allow_partial_eviction(&mut self, ticket: &FetchTicket) {
-        let placeholder = self.find_placeholder_mut(ticket.key_hash(), ticket.key());
-        if let Some(state) = placeholder.and_then(|placeholder| placeholder.members.as_mut()) {
-            state.is_evictable = true;
+        self.raise_load_state(ticket, LoadState::Omitted);
+    }
+
+    /// Records that the whole key is being loaded, so that eviction does not revoke `ticket`.
+    pub fn mark_loading(&mut self, ticket: &FetchTicket) {
+        self.raise_load_state(ticket, LoadState::Running);
+    }
+
+    fn raise_load_state(&mut self, ticket: &FetchTicket, state: LoadState) {
+        if let Some(placeholder) = self.find_placeholder_mut(ticket.key_hash(), ticket.key()) {
+            placeholder.load_state = state.max(placeholder.load_state);
         }
+    }
+
+    fn get_load_state(&self, key_hash: u64, key: &[u8]) -> LoadState {
+        self.find_placeholder(key_hash, key)
+            .map_or(LoadState::Expected, |placeholder| placeholder.load_state)
     }
 
     pub(super) fn can_evict_partial_key(&self, key_hash: u64, key: &[u8]) -> bool {
         // Without a ticket, its load was abandoned.
         self.get_fetch_ticket(key).is_none()
-            || self.find_placeholder(key_hash, key).is_some_and(|placeholder| {
-                !placeholder.is_loading
-                    && placeholder.members.as_ref().is_some_and(|state| state.is_evictable)
-            })
+            || self.get_load_state(key_hash, key) == LoadState::Omitted
     }
 
     pub(crate) fn request_sample(&mut self, key_hash: u64, key: &[u8]) {
@@ -202,17 +211,16 @@ impl SlotTable {
             let mut entry = Entry::new_empty(key, fragment.value_type(), fragment.deadline_ms());
             convert_to_large(&mut entry, key_hash);
             entry.mark_partial();
-            let is_loading = self.find_placeholder(key_hash, key).is_some_and(|old| old.is_loading);
+            let load_state = self.get_load_state(key_hash, key);
             self.store_fetched_entry(key_hash, key, self.find(key_hash, key), Some(entry));
             self.insert_placeholder(ticket);
             let state = MemberState {
                 absent_members: LargeMap::new(key_hash),
                 needs_sample: false,
                 absent_bytes: 0,
-                is_evictable: false,
             };
             let placeholder = self.find_placeholder_mut(key_hash, key).expect("it was inserted");
-            (placeholder.members, placeholder.is_loading) = (Some(Box::new(state)), is_loading);
+            (placeholder.members, placeholder.load_state) = (Some(Box::new(state)), load_state);
         }
         if self.is_member_resident(key, member) {
             return true;

@@ -53,11 +53,19 @@ impl FetchTicket {
     }
 }
 
+/// Of the load that makes a partial key resident.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum LoadState {
+    Expected,
+    Omitted,
+    Running,
+}
+
 pub(super) struct Placeholder {
     pub ticket: FetchTicket,
     /// The fetch failed, but the members of a partial key remain known.
     is_cancelled: bool,
-    pub is_loading: bool,
+    pub load_state: LoadState,
     pub members: Option<Box<MemberState>>,
 }
 
@@ -143,8 +151,12 @@ impl SlotTable {
     pub(super) fn insert_placeholder(&mut self, ticket: &FetchTicket) {
         let members = self.revoke_ticket(ticket.key_hash, &ticket.key);
         self.absent_member_bytes += members.as_ref().map_or(0, |state| state.absent_bytes);
-        let placeholder =
-            Placeholder { ticket: ticket.clone(), is_cancelled: false, is_loading: false, members };
+        let placeholder = Placeholder {
+            ticket: ticket.clone(),
+            is_cancelled: false,
+            load_state: LoadState::Expected,
+            members,
+        };
         self.fetches
             .insert_unique(ticket.key_hash, placeholder, |placeholder| placeholder.ticket.key_hash);
     }
@@ -157,13 +169,6 @@ impl SlotTable {
 
     pub fn is_ticket_valid(&self, ticket: &FetchTicket) -> bool {
         self.get_fetch_ticket(&ticket.key) == Some(ticket)
-    }
-
-    /// Records that the whole key is being loaded, so that eviction does not revoke `ticket`.
-    pub fn mark_loading(&mut self, ticket: &FetchTicket) {
-        if let Some(placeholder) = self.find_placeholder_mut(ticket.key_hash, &ticket.key) {
-            placeholder.is_loading = true;
-        }
     }
 
     /// Revokes the ticket of a failed fetch, so that another can begin.

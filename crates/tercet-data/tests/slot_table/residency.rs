@@ -268,8 +268,8 @@ fn partial_key_is_evicted_only_if_no_load_will_complete_it() {
         table.enable_versions();
         let ticket = table.begin_fetch(b"key").unwrap();
         is_loading.then(|| table.mark_loading(&ticket));
-        assert!(table.install_member(&ticket, &[0; 100_000], &load_key(&log, b"key")));
         is_allowed.then(|| table.allow_partial_eviction(&ticket));
+        assert!(table.install_member(&ticket, &[0; 100_000], &load_key(&log, b"key")));
         let is_evicted = table.evict_cold_keys(10, 10, true) > 90_000;
         assert_eq!(is_evicted, is_allowed && !is_loading);
         assert_eq!(table.is_ticket_valid(&ticket), !is_evicted);

@@ -116,6 +116,23 @@ fn command_on_a_key_just_above_the_limit_is_not_refused() {
 }
 
 #[test]
+fn first_fetch_from_an_oversized_hash_is_evicted() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    fill_key(&mut client, "{t}h", 300, "'HSET', key, n, value:rep(50)");
+    client.wait_for_reply("CONFIG SET maxmemory 2mb", "OK");
+    let wait_for_eviction = |client: &mut Client| {
+        wait_until("the eviction", DEFAULT_TIMEOUT, || {
+            client.read_info_counter("used_memory_dataset") < 2 * MEGABYTE
+        })
+    };
+    wait_for_eviction(&mut client);
+    let command = format!("HMGET {{t}}h{}", String::from_iter((1..=100).map(|n| format!(" {n}"))));
+    wait_until("the fetch", DEFAULT_TIMEOUT, || client.call(&command).as_array().is_some());
+    wait_for_eviction(&mut client);
+}
+
+#[test]
 fn fetched_fields_of_an_oversized_hash_are_evicted() {
     let (_cluster, mut client) = start_with_oversized_hash("2GB");
     client.wait_for_reply("HSET {t}h 1 changed", "0");
