@@ -7,8 +7,5 @@
   connection in order on SMIGRATED. A user that may not send ASKING still gets MOVED, because the client would discard the popped element.
 - **Regression.** ASK for all later requests of the slot failed `execAsPipeline` for 1 s, with eight times the errors. Those get MOVED again, so a
   client that keeps sending to the slot still has the fault.
-- **Second regression.** The reload came only with the next blocking command, so pipelines sent every 5 ms to its slot had 336 errors in 3 drains instead of 195.
-  A blocked command now gets MOVED if later requests for its slot wait behind it (`other_callers_behind_a_blocked_node_redis_command_get_moved`).
-  Sending MOVED only to those, or sooner, changed nothing.
 - **Tests.** `pipeline_end::blocked_node_redis_client_keeps_its_map_in_a_drain_if_it_may_send_asking`, and the compatibility test
   `node_redis_with_blocking_commands_gets_no_error_in_a_drain`, which may fail.

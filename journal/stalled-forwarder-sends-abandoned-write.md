@@ -5,6 +5,8 @@
 - **Cause.** The node stopped between its check of the connection and its send. Nothing bounded that delay.
 - **Fix.** The check follows the owner's previous message on the tunnel. If that is over 150 ms old by the owner's clock, the owner asks for a new
   check before it executes. So a stall counts like any other wait: after less than 150 ms, the write of a closed connection can still execute.
+- **Regression.** Independent review (model-run) showed that no request was accepted at a round trip of 150 ms. A delay that repeats now counts as the
+  round trip (`forwarding::write_is_forwarded_over_a_slow_link`).
 - **Cost.** One more message for each forwarded batch, and one more round trip on a tunnel that is new or was idle for 150 ms.
   A tunnel to or from a node of cluster version 4 is not covered.
 - **Test.** `disconnection::owner_discards_a_forwarded_write_that_arrives_long_after_its_client_has_closed`.

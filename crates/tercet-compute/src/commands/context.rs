@@ -47,7 +47,7 @@ impl ServerContext<'_> {
         access: Access,
         commands: &[&[OwnedCommand]],
     ) -> CommandResult {
-        let mut locked = self.session.acquire_slot(slot, access, false).await?;
+        let mut locked = self.session.acquire_slot(slot, access, commands, false).await?;
         if !locked.table.is_fully_resident() {
             locked = Box::pin(self.fetch_declared_keys(locked, access, commands)).await?;
         }
@@ -97,7 +97,7 @@ impl ServerContext<'_> {
             }
             drop(locked);
             self.session.fetch_keys(slot, missing_keys).await?;
-            locked = self.session.acquire_slot(slot, access, false).await?;
+            locked = self.session.acquire_slot(slot, access, commands, false).await?;
         }
         Ok(locked)
     }

@@ -113,6 +113,8 @@ pub(crate) struct Execution {
     pub uses_committed_view: bool,
     /// The setting of CLIENT NO-TOUCH.
     pub is_no_touch: bool,
+    /// No reply can reach the client.
+    pub is_client_reset: bool,
     /// The length at which the next command's reply is discarded.
     pub max_reply_bytes: usize,
     /// Holds the next command's arguments, if they are large.
@@ -170,6 +172,7 @@ impl Execution {
             script_charge: None,
             uses_committed_view: false,
             is_no_touch: false,
+            is_client_reset: false,
             max_reply_bytes: usize::MAX,
             input: None,
             is_transaction: false,
@@ -253,6 +256,11 @@ impl Execution {
         arguments: &[&[u8]],
         reply: &mut ReplyWriter,
     ) -> Outcome {
+        if spec.is_write() && !self.is_client_reset {
+            let write_times = &self.worker.node.slots.write_times;
+            spec.get_keys(arguments)
+                .for_each(|key| write_times.record_write(key, self.now.monotonic));
+        }
         let locked = self.locked_slot.as_ref().expect("a slot is attached");
         let table = &locked.table;
         let mut is_resident = true;

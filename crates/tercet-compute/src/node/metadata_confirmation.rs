@@ -63,7 +63,11 @@ impl Node {
         }
         let query = async {
             if has_lease {
-                sleep(FALLBACK_DELAY).await;
+                // The last lease of a drained node is not renewed.
+                let mut topologies = self.controller.watch_topology();
+                let drain = topologies
+                    .wait_for(|topology| !super::has_slots(topology, self.ownership.node_id));
+                _ = timeout(FALLBACK_DELAY, drain).await;
             }
             query_trigger.notify_one();
             _ = query_time.subscribe().wait_for(|&time| arrival.monotonic < time).await;

@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tercet_log::Time;
@@ -78,14 +79,20 @@ async fn serve_tunnel(worker: &'static Worker, mut connection: Connection) {
 /// Returns the next request, once its client is known to have been connected recently.
 async fn accept_request(
     connection: &mut Connection,
-    mut last_send_time: Option<Time>,
+    last_send_time: Option<Time>,
 ) -> io::Result<Request> {
     let request = connection.receive().await?;
     if connection.sender.peer().max_version >= HANGUP_VERSION {
-        while last_send_time.is_none_or(|time| read_time() >= time + PARK_TIMEOUT) {
-            last_send_time = Some(read_time());
+        let mut delay =
+            last_send_time.map_or(Duration::MAX, |time| read_time().duration_since(time));
+        // A delay that repeats is the link's round trip, and no stall of the sender.
+        let (mut round_trip, mut previous_delay) = (Duration::ZERO, Duration::ZERO);
+        while delay >= round_trip + PARK_TIMEOUT {
+            let send_time = read_time();
             connection.send(&false).await?;
             connection.receive::<()>().await?;
+            delay = read_time().duration_since(send_time);
+            round_trip = std::mem::replace(&mut previous_delay, delay);
         }
         connection.send(&true).await?;
     }

@@ -17,8 +17,32 @@ use tercet_resp::{Protocol, RequestParser};
 
 use super::parking::{PARK_TIMEOUT, abandon_requests, make_disconnection_error};
 use super::{BatchEnd, Session, SessionState};
+use crate::node::Node;
+use crate::owned_command::OwnedCommand;
 use crate::replication::read_time;
-use crate::slots::LockedSlot;
+use crate::slots::{Access, LockedSlot};
+
+/// Whether a write may use a key that was written after its `arrival`. A script may use any.
+pub(super) fn may_overwrite(
+    node: &Node,
+    spec: &CommandSpec,
+    arguments: &[&[u8]],
+    arrival: Time,
+) -> bool {
+    !matches!(spec.handler, Handler::Data(_))
+        || spec
+            .get_keys(arguments)
+            .any(|key| node.slots.write_times.was_written_after(key, arrival))
+}
+
+/// [`may_overwrite`] for an operation. If `commands` has no write, its keys are unknown.
+pub(super) fn may_any_overwrite(node: &Node, commands: &[&[OwnedCommand]], arrival: Time) -> bool {
+    let commands = commands.iter().copied().flatten();
+    let mut writes =
+        commands.filter(|command| Access::from_command(command.spec) != Access::Read).peekable();
+    writes.peek().is_none()
+        || writes.any(|write| may_overwrite(node, write.spec, &write.get_arguments(), arrival))
+}
 
 impl SessionState {
     /// Whether the input is closed, even if the reactor has not collected that event yet.
@@ -39,8 +63,13 @@ impl SessionState {
 
     /// Call for each write under the lock with which it executes, so that no wait can follow.
     #[inline]
-    pub(super) fn admit_write(&mut self, locked: &mut LockedSlot, arrival: Time) -> CommandResult {
-        if locked.get_last_write_arrival() > arrival.max(self.reset_check_time) {
+    pub(super) fn admit_write(
+        &mut self,
+        locked: &mut LockedSlot,
+        arrival: Time,
+        has_conflict: impl FnOnce() -> bool,
+    ) -> CommandResult {
+        if locked.get_last_write_arrival() > arrival.max(self.reset_check_time) && has_conflict() {
             self.check_reset()?;
         }
         if !self.client.is_reset.load(Relaxed) {

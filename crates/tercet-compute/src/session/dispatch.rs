@@ -13,6 +13,7 @@ use tercet_commands::{
 use tercet_log::Slot;
 use tercet_resp::Protocol;
 
+use super::disconnection::may_overwrite;
 use super::forward::Route;
 use super::parking::is_leaving;
 use super::replies::ReplyQueue;
@@ -288,7 +289,9 @@ impl Batch {
         };
         let mut locked = admission.ok()?;
         if access != Access::Read {
-            state.admit_write(&mut locked, self.arrival.monotonic).ok()?;
+            let arrival = self.arrival.monotonic;
+            let has_conflict = || may_overwrite(node, spec, arguments, arrival);
+            state.admit_write(&mut locked, arrival, has_conflict).ok()?;
         }
         let mut execution = state.create_execution(self.now, state.may_read_committed(spec));
         execution.attach_slot(locked, self.now);

@@ -511,23 +511,6 @@ impl Session {
         }
     }
 
-    /// Replaces the ASK in `reply` with MOVED if other callers keep sending to its slot. Their requests
-    /// are redirected until the client reloads its map, which ASK would delay.
-    #[cold]
-    pub(super) fn review_ask_redirect(&self, state: &mut SessionState, reply: &mut Vec<u8>) {
-        let slots = &mut state.forwarding.blocking_slots;
-        let mut requests = iter_requests(&self.input[self.input_offset.min(self.input.len())..])
-            .take(MAX_COMMAND_COUNT);
-        if self.has_later_input
-            && requests.any(|(spec, slot, _)| {
-                slots.contains(&slot) && !spec.flags.contains(CommandFlags::BLOCKING)
-            })
-        {
-            slots.clear();
-            reply.splice(.."-ASK".len(), *b"-MOVED");
-        }
-    }
-
     /// Makes a new session act for the client that another node has authenticated.
     pub fn adopt_client(&mut self, request: &Request) {
         let state = self.state.as_mut().expect("no operation is running");

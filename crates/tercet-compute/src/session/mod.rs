@@ -111,8 +111,6 @@ pub(crate) struct Session {
     batch_end: BatchEnd,
     /// The next request arrived before the reply to an earlier one was sent.
     is_inside_pipeline: bool,
-    /// Some of `input` arrived while earlier requests were waiting.
-    has_later_input: bool,
     pipeline_end: PipelineEnd,
     /// Since when the next request has been waiting for this node.
     wait_start: Option<Time>,
@@ -156,7 +154,6 @@ impl Session {
             fetched_length: 0,
             batch_end: BatchEnd::InputExhausted,
             is_inside_pipeline: false,
-            has_later_input: false,
             pipeline_end: PipelineEnd::default(),
             wait_start: None,
             read_ahead_time: Time(0),
@@ -196,7 +193,6 @@ impl Session {
     #[inline]
     fn record_arrival(&mut self, received: &[u8]) -> ClockReading {
         self.arrival = read_clocks();
-        self.has_later_input = !self.input.is_empty() || self.operation.is_some();
         self.later_input_length = self.later_input_length.saturating_add(received.len());
         self.client.activity.last_input_ns.set(self.arrival.monotonic.0);
         self.worker.statistics.add(Total::Reads, 1);
@@ -495,8 +491,6 @@ impl Session {
         }
         if reply.starts_with(b"-UNKNOWNOUTCOME ") {
             state.record_unknown_outcome();
-        } else if reply.starts_with(b"-ASK ") {
-            self.review_ask_redirect(&mut state, &mut reply);
         }
         let is_suppressed = state.finish_command() && !is_push;
         self.replies.append_reply(reply, dependency, is_suppressed);

@@ -14,6 +14,7 @@ use tercet_commands::{CommandError, CommandResult};
 use tercet_log::{Slot, Time};
 use tercet_residency::FetchError;
 
+use super::disconnection::may_any_overwrite;
 use super::{SessionState, SlotScope};
 use crate::clients::Client;
 use crate::execution::{MissingKeys, make_unserved_error};
@@ -21,6 +22,7 @@ use crate::forwarding::Policy;
 use crate::map_reload::find_fallback_redirect;
 use crate::node::MemoryState;
 use crate::node::Node;
+use crate::owned_command::OwnedCommand;
 use crate::replication::{ClockReading, read_time};
 use crate::slots::{Access, AdmissionError, LockedSlot};
 
@@ -43,6 +45,7 @@ impl SessionState {
         &mut self,
         slot: Slot,
         access: Access,
+        commands: &[&[OwnedCommand]],
         holds_other_slot: bool,
     ) -> CommandResult<LockedSlot> {
         let node = self.node;
@@ -62,7 +65,10 @@ impl SessionState {
                 match node.slots.try_admit(slot, access, self.arrival, &self.client.waker) {
                     Ok(mut locked) => {
                         if access != Access::Read {
-                            self.admit_write(&mut locked, self.arrival.monotonic)?;
+                            let arrival = self.arrival.monotonic;
+                            self.admit_write(&mut locked, arrival, || {
+                                may_any_overwrite(node, commands, arrival)
+                            })?;
                         }
                         // All commands of a transaction or script are checked against one user.
                         if !holds_other_slot {

@@ -185,6 +185,7 @@ impl SessionState {
         let mut execution = Execution::new(self.worker, Some(self.client.id), settings, now);
         execution.uses_committed_view = may_read_committed;
         execution.is_no_touch = self.is_no_touch;
+        execution.is_client_reset = self.client.is_reset.load(Relaxed);
         execution
     }
 

@@ -8,6 +8,7 @@ mod prefetch;
 mod removal;
 mod store;
 mod waiter;
+mod write_times;
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -28,6 +29,7 @@ pub(crate) use self::lock::TaskLock;
 pub(crate) use self::observers::{KeyChanges, Observers, WatchFlag};
 pub(crate) use self::prefetch::Prefetcher;
 pub(crate) use self::waiter::{Waiter, WaiterState};
+use self::write_times::WriteTimes;
 use crate::deallocator::Deallocator;
 use crate::key_statistics::KeyStatistics;
 use crate::pubsub::Subscriptions;
@@ -114,6 +116,7 @@ pub struct Slots {
     /// When each slot began to wait for its removal, until that is done or overdue.
     pending_removals: Mutex<BTreeMap<Slot, Time>>,
     pub(crate) empty_slots: EmptySlots,
+    pub(crate) write_times: WriteTimes,
     pub(crate) key_statistics: KeyStatistics,
     pub(crate) tracking: Tracking,
     pub(crate) subscriptions: Arc<Subscriptions>,
@@ -131,6 +134,7 @@ impl Slots {
             last_interruption_time: AtomicCell::default(),
             pending_removals: Mutex::default(),
             empty_slots: EmptySlots::new(),
+            write_times: WriteTimes::new(),
             key_statistics: KeyStatistics::default(),
             tracking: Tracking::default(),
             subscriptions: Arc::default(),

@@ -3,7 +3,8 @@
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex, mpsc};
-use std::thread::spawn;
+use std::thread::{sleep, spawn};
+use std::time::Duration;
 
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_until};
 
@@ -18,8 +19,8 @@ pub struct BusProxy {
 }
 
 impl BusProxy {
-    /// `cluster` must have two compute nodes.
-    pub fn start(cluster: &mut Cluster) -> Self {
+    /// `cluster` must have two compute nodes. Each segment for the owner waits for `delay`.
+    pub fn start(cluster: &mut Cluster, delay: Duration) -> Self {
         let [owner, forwarder] = cluster.find_nodes(Role::Compute).try_into().ok().unwrap();
         // Peers connect to this port at the node's advertised host, 127.0.0.1.
         let port = cluster.allocate_port();
@@ -32,7 +33,7 @@ impl BusProxy {
         spawn(move || {
             for source in listener.incoming().flatten() {
                 if let Ok(target) = TcpStream::connect(&*target_address.lock().unwrap()) {
-                    copy_streams(source, target, sender.clone());
+                    copy_streams(source, target, delay, sender.clone());
                 }
             }
         });
@@ -50,7 +51,12 @@ impl BusProxy {
     }
 }
 
-fn copy_streams(mut source: TcpStream, mut target: TcpStream, sender: mpsc::Sender<HeldSegment>) {
+fn copy_streams(
+    mut source: TcpStream,
+    mut target: TcpStream,
+    delay: Duration,
+    sender: mpsc::Sender<HeldSegment>,
+) {
     let [mut input, mut output] = [&target, &source].map(|stream| stream.try_clone().unwrap());
     spawn(move || {
         _ = std::io::copy(&mut input, &mut output);
@@ -63,6 +69,7 @@ fn copy_streams(mut source: TcpStream, mut target: TcpStream, sender: mpsc::Send
                 _ = sender.send((buffer[..length].to_vec(), target));
                 return;
             }
+            sleep(delay);
             _ = target.write_all(&buffer[..length]);
         }
     });

@@ -135,8 +135,7 @@ fn send_and_reset(cluster: &Cluster, commands: &str) -> i64 {
     str::from_utf8(&reply[1..length]).unwrap().lines().next().unwrap().parse().unwrap()
 }
 
-#[test]
-fn write_of_a_reset_connection_does_not_overwrite_a_newer_one() {
+fn start_with_distant_zones() -> TercetCluster {
     let config = TercetConfig {
         builder: Cluster::builder().compute_nodes(1),
         schedule: &[],
@@ -145,7 +144,29 @@ fn write_of_a_reset_connection_does_not_overwrite_a_newer_one() {
         loop_disk_bytes: 0,
         seed: 0,
     };
-    let testbed = TercetCluster::start(&config).unwrap();
+    TercetCluster::start(&config).unwrap()
+}
+
+#[test]
+fn write_of_a_reset_connection_is_not_discarded_for_another_key_of_its_slot() {
+    let testbed = start_with_distant_zones();
+    let cluster = &testbed.cluster;
+    let (mut writer, mut observer) = (cluster.connect(), Client::connect_to_first(cluster));
+    // A wait of 150 ms discards it anyway.
+    wait_until("the older write executes last", DEFAULT_TIMEOUT, || {
+        writer.call_until_success(["DEL", "{k}old", "{k}new"]);
+        let client_id = send_and_reset(cluster, "PUBLISH channel message\nSET {k}old 1 EX 600");
+        writer.call_until_success(["SET", "{k}new", "1", "EX", "600"]);
+        wait_for_close(&mut observer, client_id);
+        let [old_deadline, new_deadline] = ["{k}old", "{k}new"]
+            .map(|key| writer.call_until_success(["PEXPIRETIME", key]).as_integer());
+        old_deadline > new_deadline
+    });
+}
+
+#[test]
+fn write_of_a_reset_connection_does_not_overwrite_a_newer_one() {
+    let testbed = start_with_distant_zones();
     let cluster = &testbed.cluster;
     let (mut writer, mut observer) = (cluster.connect(), Client::connect_to_first(cluster));
     let mut pipelines = vec![
@@ -169,7 +190,7 @@ fn write_of_a_reset_connection_does_not_overwrite_a_newer_one() {
 #[test]
 fn owner_discards_a_forwarded_write_that_arrives_long_after_its_client_has_closed() {
     let mut cluster = Cluster::builder().compute_nodes(2).start();
-    let proxy = BusProxy::start(&mut cluster);
+    let proxy = BusProxy::start(&mut cluster, Duration::ZERO);
     let address = &cluster.node(proxy.forwarder).address;
     let (client, (segment, mut stream)) =
         wait_for_value("a write is forwarded", DEFAULT_TIMEOUT, || {

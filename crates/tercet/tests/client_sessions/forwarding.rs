@@ -258,7 +258,7 @@ fn jedis_pipeline_is_forwarded_just_after_a_redirected_command() {
 #[test]
 fn tunnel_that_reached_another_node_is_not_reused() {
     let mut cluster = Cluster::builder().compute_nodes(2).start();
-    let proxy = BusProxy::start(&mut cluster);
+    let proxy = BusProxy::start(&mut cluster, Duration::ZERO);
     let forwarder = cluster.node(proxy.forwarder);
     let send_read = || {
         let mut client = Client::connect(&forwarder.address).set_library("Lettuce", "6.3.2");
@@ -270,4 +270,15 @@ fn tunnel_that_reached_another_node_is_not_reused() {
     });
     proxy.replace_target(&owner_address);
     wait_until("a read reaches its owner", DEFAULT_TIMEOUT, || send_read().is_some());
+}
+
+#[test]
+fn write_is_forwarded_over_a_slow_link() {
+    let mut cluster = Cluster::builder().compute_nodes(2).start();
+    let proxy = BusProxy::start(&mut cluster, Duration::from_millis(200));
+    wait_until("a write reaches its owner", DEFAULT_TIMEOUT, || {
+        let client = Client::connect(&cluster.node(proxy.forwarder).address);
+        let reply = client.set_library("Lettuce", "6.3.2").0.try_call(["SET", "b", "1"]);
+        reply.is_ok_and(|reply| reply.is_ok())
+    });
 }

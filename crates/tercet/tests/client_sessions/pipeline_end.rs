@@ -523,16 +523,27 @@ fn connect_as_node_redis(cluster: &Cluster) -> Client {
     client
 }
 
-/// A pipeline of node-redis fails on both redirects, but reloads the map only on MOVED.
+/// node-redis reloads its map on a new connection, and its pipelines fail until then.
 #[test]
-fn other_callers_behind_a_blocked_node_redis_command_get_moved() {
+fn logins_on_a_drained_node_do_not_wait_for_a_renewal() {
     let cluster = Cluster::start();
-    let mut client = connect_as_node_redis(&cluster);
-    client.send("BLPOP {a}list 0");
-    Client::connect_to_owner(&cluster, "a").wait_for_blocked_clients(1);
-    client.send("INCR a");
-    drain_owner(&cluster, "a");
-    client.assert_received("-MOVED... | -MOVED...");
+    let address = &cluster.node(cluster.find_owner("a")).address;
+    let mut client = Client::connect(address);
+    let mut success_count = 0;
+    wait_until("at most one login waits in each of three drains", DEFAULT_TIMEOUT, || {
+        client.wait_for_reply("SET a 1", "+OK");
+        cluster.run_command(&["drain", "--no-wait", address]);
+        client.wait_for_reply("EXISTS a", "MOVED");
+        let slow_logins = (0..10).filter(|_| {
+            let start = Instant::now();
+            client.call("AUTH default x");
+            start.elapsed() >= Duration::from_millis(50)
+        });
+        let slow_login_count = slow_logins.count();
+        cluster.run_command(&["drain", "--cancel", address]);
+        success_count = if slow_login_count <= 1 { success_count + 1 } else { 0 };
+        success_count == 3
+    });
 }
 
 /// Both repeat a whole pipeline on MOVED.

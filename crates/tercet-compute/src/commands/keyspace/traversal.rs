@@ -425,7 +425,11 @@ impl ServerContext<'_> {
             None => {
                 let holds_other_slot = self.execution.get_slot().is_some();
                 let locked =
-                    Box::pin(self.session.acquire_slot(slot, access, holds_other_slot)).await?;
+                    Box::pin(self.session.acquire_slot(slot, access, &[], holds_other_slot))
+                        .await?;
+                if access != Access::Read {
+                    self.node.slots.write_times.record_flush(self.session.arrival.monotonic);
+                }
                 (traversal.now, traversal.untimed_cost) = (read_clocks(), SCAN_BATCH_SIZE);
                 locked
             }
