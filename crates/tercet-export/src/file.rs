@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::ops::RangeInclusive;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -97,6 +98,12 @@ impl ItemSink for FileSink {
     }
 }
 
+/// An inode number alone can be reused.
+fn read_file_identity(path: &Path) -> Option<(u64, i64, i64)> {
+    let metadata = path.symlink_metadata().ok()?;
+    Some((metadata.ino(), metadata.mtime(), metadata.mtime_nsec()))
+}
+
 /// The file appears only once it is complete and durable.
 pub async fn export_file(
     path: &Path,
@@ -113,6 +120,7 @@ pub async fn export_file(
         bail!("{} exists and is not a regular file", path.display());
     }
     let directory = absolute_path.parent().with_context(describe_failure)?;
+    let initial_identity = read_file_identity(path);
     let mut stop_signals = StopSignals::listen()?;
     let file = NamedTempFile::new_in(directory).with_context(describe_failure)?;
     let synced_file = SyncedFile { file: file.as_file().try_clone()?, unsynced_bytes: 0 };
@@ -139,6 +147,9 @@ pub async fn export_file(
     let complete = || {
         let version = output.writer.lock().finish()?;
         file.as_file().sync_all()?;
+        if read_file_identity(path).is_some_and(|identity| Some(identity) != initial_identity) {
+            return Err(io::Error::other("another process has written it during this export"));
+        }
         file.persist(path)?;
         File::open(directory)?.sync_all().map(|()| version)
     };

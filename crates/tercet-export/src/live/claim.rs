@@ -63,6 +63,10 @@ impl Claim<'_> {
         slots.into_iter().zip(replies).map(parse).collect()
     }
 
+    pub fn has_earlier_run(&self, run_keys: &[RunKey]) -> bool {
+        run_keys.iter().any(|key| self.format.is_own(&Marker(key.value.clone())))
+    }
+
     /// Returns whether `run_keys` show that an exporter of this cluster ended within its cut-over.
     pub fn is_cut_over_unfinished(&self, run_keys: &[RunKey]) -> bool {
         run_keys.iter().any(|key| {

@@ -6,6 +6,7 @@
 //! from the marker that is left.
 
 mod claim;
+mod evictions;
 mod script;
 mod target;
 mod translation;
@@ -18,6 +19,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use evictions::EvictionDetector;
 use futures_util::FutureExt;
 use target::SlotContents;
 use tercet_backup::Source;
@@ -44,6 +46,7 @@ struct Export<'a> {
     client: &'a ClusterClient,
     /// The target has every write that was acknowledged before this time.
     complete_time: Cell<Option<Instant>>,
+    evictions: EvictionDetector,
 }
 
 pub async fn export_live(
@@ -55,7 +58,13 @@ pub async fn export_live(
     let cut_over_requests = signal(SignalKind::user_defined1())?;
     let source = Source { log_read_interval: Some(LOG_READ_INTERVAL), ..source };
     let writer = Arc::new(Writer::connect(source, shards).await?);
-    let export = Export { writer, client, complete_time: Cell::new(None) };
+    let export = Export {
+        writer,
+        client,
+        complete_time: Cell::new(None),
+        evictions: EvictionDetector::default(),
+    };
+    export.check_initial_evictions().await?;
     match &args.from_lsn_file {
         Some(path) => export.start_from_file(path).await?,
         None => export.start_from_markers(args.overwrite).await?,
@@ -78,6 +87,25 @@ pub async fn export_live(
 }
 
 impl Export<'_> {
+    /// Changes the target only if an earlier export of this cluster has left markers there.
+    async fn check_initial_evictions(&self) -> Result<()> {
+        let Some(reason) = self.evictions.find_evicting_primary(&self.writer.target).await? else {
+            return Ok(());
+        };
+        let claim = self.writer.get_claim();
+        let run_keys = claim.read_run_keys().await?;
+        ensure!(claim.has_earlier_run(&run_keys), reason);
+        claim.acquire(run_keys).await?;
+        self.abandon_markers(&reason).await
+    }
+
+    /// Returns only an error. A later run must not resume from the markers of incomplete slots.
+    async fn abandon_markers(&self, reason: &str) -> Result<()> {
+        let result = self.writer.get_claim().delete_markers().await;
+        result.with_context(|| format!("{reason}; the next run needs --overwrite"))?;
+        bail!("{reason}; the next run copies every slot")
+    }
+
     async fn check_foreign_keys(&self) -> Result<()> {
         let Writer { target, format, .. } = &*self.writer;
         let mut slots = target.inspect_slots(format).await?;
@@ -206,6 +234,9 @@ impl Export<'_> {
     async fn check_markers(&self) -> Result<bool> {
         let had_unknown_marker = self.writer.has_unknown_marker();
         let slot_count = self.writer.read_markers().await?;
+        if let Some(reason) = self.evictions.find_evicting_primary(&self.writer.target).await? {
+            self.abandon_markers(&reason).await?;
+        }
         if slot_count > 0 {
             tracing::warn!(slot_count, "the target has lost writes; continuing from its markers");
         }

@@ -220,3 +220,43 @@ fn check_rename_of_large_key(add_command: &str, length_command: &str) {
     exporter.cut_over_with_retries();
     cluster.run_command(&["export", "--verify", "--target", &server.address()]);
 }
+
+#[test]
+fn target_that_can_evict_keys_is_refused() {
+    let flags = ["--maxmemory", "1gb", "--maxmemory-policy", "volatile-lru"];
+    let (mut cluster, _, server, mut target) = start_both_sides(&flags);
+    Migration::spawn(&mut cluster, &["export", "--target", &server.address()])
+        .assert_exit(1, "needs noeviction");
+    assert_eq!(call_all(&mut target, &["DBSIZE", "CONFIG SET maxmemory 0"])[0], 0.into());
+    start_export(&mut cluster, &server).cut_over();
+}
+
+#[test]
+fn eviction_ends_the_export_and_the_next_run_copies_the_key() {
+    let (mut cluster, mut client, server, mut target) = start_both_sides(&[]);
+    call_all(&mut client, &["SET session 1 EX 9000"]);
+    for is_exporter_running in [true, false] {
+        let exporter = start_export(&mut cluster, &server);
+        assert_eq!(call_all(&mut target, &["GET session"]), ["1".into()]);
+        exporter.send_signal(if is_exporter_running { Signal::STOP } else { Signal::KILL });
+        // A request of the exporter between these would get OOM.
+        let mut connection = server.connect();
+        let commands =
+            b"CONFIG SET maxmemory-policy volatile-lru maxmemory-eviction-tenacity 100\n\
+            CONFIG SET maxmemory 1\nCONFIG SET maxmemory 1gb\nEXISTS session\n";
+        connection.send_raw(commands).unwrap();
+        assert_eq!([(); 4].map(|()| connection.receive().unwrap())[3], 0.into());
+        if is_exporter_running {
+            call_all(&mut target, &["CONFIG SET maxmemory-policy noeviction"]);
+            exporter.send_signal(Signal::USR1);
+            exporter.send_signal(Signal::CONT);
+            exporter.assert_exit(1, "has evicted keys");
+        } else {
+            Migration::spawn(&mut cluster, &["export", "--target", &server.address()])
+                .assert_exit(1, "needs noeviction");
+            call_all(&mut target, &["CONFIG SET maxmemory-policy noeviction"]);
+        }
+    }
+    start_export(&mut cluster, &server).cut_over();
+    assert_eq!(call_all(&mut target, &["GET session", "DBSIZE"]), ["1".into(), 1.into()]);
+}

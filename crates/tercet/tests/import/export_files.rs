@@ -1,8 +1,10 @@
 use std::path::Path;
 
-use tercet_testkit::{Cluster, ClusterClient, ReferenceServer};
+use rustix::process::Signal;
+use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, ReferenceServer, Role, wait_until};
 
 use crate::data_set::{assert_fails_with, call_all, read_all_types, write_all_types};
+use crate::support::Migration;
 
 pub fn load_file(program: &str, path: &Path) -> (ReferenceServer, ClusterClient) {
     let [directory, name] = [path.parent().unwrap().as_os_str(), path.file_name().unwrap()];
@@ -68,4 +70,45 @@ fn servers_load_the_exported_file() {
     ] {
         assert_fails_with(cluster.build_command(&[&["export"], arguments].concat()), expected);
     }
+}
+
+/// Pauses an export between the creation of its temporary file and the reading of the keys.
+fn start_paused_export<'a>(cluster: &'a mut Cluster, path: &Path) -> Migration<'a> {
+    let (compute_node, directory) = (cluster.find_nodes(Role::Compute)[0], path.parent().unwrap());
+    std::fs::create_dir(directory).unwrap();
+    cluster.pause(compute_node);
+    let arguments = ["export", "--format", "valkey", "--rdb", path.to_str().unwrap()];
+    let exporter = Migration::spawn(cluster, &arguments);
+    wait_until("the temporary file", DEFAULT_TIMEOUT, || directory.read_dir().unwrap().count() > 0);
+    exporter.send_signal(Signal::STOP);
+    exporter.cluster.resume(compute_node);
+    exporter
+}
+
+#[test]
+fn resumed_export_does_not_replace_a_newer_file() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let (mut client, path) = (cluster.connect(), cluster.directory().join("output/export.rdb"));
+    let first = start_paused_export(&mut cluster, &path);
+    call_all(&mut client, &["SET key second"]);
+    first.cluster.run_command(&["export", "--format", "valkey", "--rdb", path.to_str().unwrap()]);
+    call_all(&mut client, &["SET key first"]);
+    first.send_signal(Signal::CONT);
+    first.assert_exit(1, "another process has written it");
+    let (_server, mut loaded) = load_file("valkey-server", &path);
+    assert_eq!(call_all(&mut loaded, &["GET key"]), ["second".into()]);
+}
+
+#[test]
+fn export_continues_after_a_write_and_a_storage_failure_between_its_steps() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let (mut client, path) = (cluster.connect(), cluster.directory().join("output/export.rdb"));
+    write_all_types(&mut client);
+    let exporter = start_paused_export(&mut cluster, &path);
+    exporter.cluster.kill(exporter.cluster.find_nodes(Role::Storage)[0]);
+    call_all(&mut client, &["SET key:1 later"]);
+    exporter.send_signal(Signal::CONT);
+    exporter.assert_exit(0, "Exported");
+    let (_server, mut loaded) = load_file("valkey-server", &path);
+    assert!(read_all_types(&mut loaded) == read_all_types(&mut client));
 }
