@@ -17,7 +17,7 @@ spec:
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: TERCET_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['zone']"}}}
-          resources: {requests: {cpu: "1", memory: 1Gi}}
+          resources: {requests: {cpu: "2", memory: 4Gi}}
           volumeMounts: [{name: data, mountPath: /var/lib/tercet}]
   volumeClaimTemplates:
     - metadata: {name: data}

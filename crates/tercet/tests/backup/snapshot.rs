@@ -177,3 +177,16 @@ fn expired_key_of_a_backup_does_not_replace_a_live_one() {
     cluster.run_command(&["restore", &location, "--overwrite"]);
     assert_eq!(client.call_until_success(["GET", "session"]), "new".into());
 }
+
+#[test]
+fn restores_a_hash_above_the_memory_limit() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    let mut client = cluster.connect();
+    let script = "for field = 1, 40000 do redis.call('HSET', KEYS[1], field, ('x'):rep(1000)) end";
+    client.call_until_success(["EVAL", script, "1", "hash"]);
+    let location = cluster.directory().join("backups").display().to_string();
+    cluster.run_command(&["backup", &location]);
+    call_all(&mut client, &["FLUSHALL", "CONFIG SET maxmemory 24mb"]);
+    cluster.run_command(&["restore", &location, "--key", "hash"]);
+    assert_eq!(call_all(&mut client, &["HLEN hash"]), [40_000.into()]);
+}
