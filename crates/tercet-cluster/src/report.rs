@@ -44,6 +44,8 @@ pub struct StorageReport {
     pub proven_slot_count: u32,
     /// Some disk operation has been blocked for long. The node still votes if its WAL works.
     pub has_blocked_io: bool,
+    /// After a reboot, some slots need a running owner or all three replicas.
+    pub is_disk_unconfirmed: bool,
 }
 
 impl StorageReport {

@@ -202,6 +202,8 @@ pub struct StorageStatus {
     pub is_disk_full: bool,
     #[serde(default)]
     pub has_blocked_io: bool,
+    #[serde(default)]
+    pub is_disk_unconfirmed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

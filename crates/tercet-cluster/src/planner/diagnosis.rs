@@ -69,6 +69,12 @@ fn find_problems(status: &ClusterStatus) -> Vec<String> {
             "Storage nodes that cannot vote until verified or rebuilt",
             |node| node.stale_slot_count > 0,
         ),
+        list_storage_nodes(
+            status,
+            "Rebooted storage nodes that wait for both other zones",
+            |node| node.is_disk_unconfirmed,
+        )
+        .filter(|_| counts.under_replicated > 0),
         list_compute_nodes(status, "Compute nodes with a wrong wall clock", |node| {
             node.is_clock_skewed
         }),

@@ -204,6 +204,7 @@ fn add_nodes(status: &mut ClusterStatus, topology: &Topology, liveness: &Livenes
             disk_total_bytes: report.disk_total_bytes,
             is_disk_full: report.is_disk_full,
             has_blocked_io: report.has_blocked_io,
+            is_disk_unconfirmed: report.is_disk_unconfirmed,
         });
     }
     status.compute_nodes.sort_by_cached_key(|node| (node.zone.clone(), node.address.clone()));

@@ -112,7 +112,7 @@ impl<F: FileSystem> StorageNode<F> {
         topology: &Topology,
         now: Time,
     ) -> (Self, BatchWriter<F>) {
-        let RecoveredDisk { fs, options, identity, engine, mut writer, marks } = disk;
+        let RecoveredDisk { fs, options, identity, engine, mut writer, marks, .. } = disk;
         let recovered = (options.slot_ranges.iter())
             .flat_map(|range| range.iter())
             .map(|slot| (slot, engine.get_log_state(slot)))
@@ -217,6 +217,11 @@ impl<F: FileSystem> StorageNode<F> {
         replica.handle_topology(&hostings, down_nodes, now);
     }
 
+    /// Whether slots await both peers only because nothing shows that the disk is current.
+    pub fn is_disk_unconfirmed(&self) -> bool {
+        !self.marks.is_disk_current() && self.status.lock().replica.unverified_slot_count > 0
+    }
+
     pub fn is_disk_stalled(&self, now: Time) -> bool {
         self.batch_timer.is_stalled(now)
     }
@@ -262,7 +267,7 @@ impl<F: FileSystem> StorageNode<F> {
     /// Does no disk I/O, so a node with a stalled disk keeps reporting.
     pub fn build_report(&self, now: Time) -> StorageReport {
         let view = self.detector.lock().poll_view(now);
-        let status = self.get_status();
+        let (status, is_disk_unconfirmed) = (self.get_status(), self.is_disk_unconfirmed());
         let replica = self.lock_replica();
         StorageReport {
             mark: replica.mark(),
@@ -287,6 +292,7 @@ impl<F: FileSystem> StorageNode<F> {
             learner_ready: status.replica.ready_learner_slots,
             proven_slot_count: status.replica.proven_slot_count,
             has_blocked_io: false,
+            is_disk_unconfirmed,
         }
     }
 }

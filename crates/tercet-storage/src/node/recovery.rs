@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 use tercet_cluster::{ClusterId, StorageRegistration, Topology};
 use tercet_engine::fs::{FileSystem, read_checked_file};
 use tercet_engine::{Engine, EngineError, LogWriter, Result, is_engine_file};
+use tercet_log::durable::LogState;
 use tercet_log::replica::BootHistory;
-use tercet_log::{DiskMark, Incarnation};
+use tercet_log::{DiskMark, Incarnation, NodeId};
 
 use super::NodeOptions;
 use super::spare_file::write_with_spare_space;
@@ -67,6 +68,8 @@ pub struct RecoveredDisk<F: FileSystem> {
     pub(super) engine: Engine<F>,
     pub(super) writer: LogWriter<F>,
     pub(super) marks: MarkRecorder,
+    /// This start has found corrupt files, or that synced data is missing.
+    pub has_found_damage: bool,
 }
 
 impl<F: FileSystem + Clone> RecoveredDisk<F> {
@@ -82,6 +85,8 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
                 identity
             }
         };
+        let mut has_found_damage =
+            identity.is_quarantining && fs.list()?.iter().any(|name| is_engine_file(name));
         if identity.is_quarantining {
             quarantine_files(&fs, &mut identity)?;
         }
@@ -90,7 +95,7 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
             Err(error) if error.is_unreadable() => {
                 tracing::error!(%error, "quarantining the data files; rebuilding from peers");
                 identity.boots.record_data_loss();
-                identity.is_quarantining = true;
+                (identity.is_quarantining, has_found_damage) = (true, true);
                 identity.save(&fs)?;
                 quarantine_files(&fs, &mut identity)?;
                 open_engine()?
@@ -105,25 +110,35 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
             witness_position: writer.get_witness_log().get_position(),
         };
         let marks = MarkRecorder::new(options.mark_store.clone(), identity.disk_uuid, recovered);
-        Ok(Self { fs, options, identity, engine, writer, marks })
+        Ok(Self { fs, options, identity, engine, writer, marks, has_found_damage })
     }
 
     /// Fails if the disk has an epoch that `topology`, read after the registration, has not
     /// assigned. Following such a topology would delete slots that have since moved to this node.
-    pub fn check_topology(&self, topology: &Topology) -> anyhow::Result<()> {
+    pub fn check_topology(&self, id: NodeId, topology: &Topology) -> anyhow::Result<()> {
+        let mut result = Ok(());
         for slot in self.options.slot_ranges.iter().flat_map(|range| range.iter()) {
-            let promised_epoch = self.engine.get_log_state(slot).promised_epoch;
+            let LogState { promised_epoch, last_lsn, .. } = self.engine.get_log_state(slot);
             let placement = topology.slots.get(slot);
             let epoch =
                 placement.map(|placement| placement.assigned_owner.epoch).unwrap_or_default();
-            anyhow::ensure!(
-                promised_epoch <= epoch || self.options.accepts_data_loss,
+            if promised_epoch <= epoch {
+                continue;
+            }
+            let description = format!(
                 "the controllers have lost changes: slot {slot} has epoch {promised_epoch} on this \
-                 disk, but {epoch} in their topology; start the controller that has the newest \
-                 disk, or pass --accept-data-loss"
+                 disk, but {epoch} in their topology; start the controller that has the newest disk"
             );
+            anyhow::ensure!(
+                last_lsn == 0 || placement.is_some_and(|placement| placement.is_hosted_by(id)),
+                "{description}. They do not know that the slot has moved here, and its former \
+                 replicas may be empty, so read docs/controller.md before any --accept-data-loss"
+            );
+            if result.is_ok() && !self.options.accepts_data_loss {
+                result = Err(anyhow::anyhow!("{description}, or pass --accept-data-loss"));
+            }
         }
-        Ok(())
+        result
     }
 
     /// `incarnation` is random for each call.
@@ -155,6 +170,7 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
             (self.writer.wal_position(), recorded_mark.unwrap_or_default());
         let disk_mark = boots.get_recovered_mark(wal_position);
         if disk_mark < recorded_mark {
+            self.has_found_damage = true;
             tracing::error!(
                 ?disk_mark,
                 ?recorded_mark,

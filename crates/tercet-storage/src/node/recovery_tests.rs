@@ -134,10 +134,10 @@ fn missing_witness_log_is_a_read_error_only_with_an_obligation() {
 #[test]
 fn topology_older_than_the_disk_is_refused() {
     let mut recovered = boot_disk(&SimulatedDisk::new(0), &build_options());
-    recovered.check_topology(&Topology::default()).unwrap();
+    recovered.check_topology(NodeId(1), &Topology::default()).unwrap();
     let fence = LogWrite::Fence { slot: 5, epoch: Epoch(3), incarnation: Incarnation(1) };
     recovered.writer.write(&[fence]).unwrap();
-    let error = recovered.check_topology(&Topology::default()).unwrap_err();
+    let error = recovered.check_topology(NodeId(1), &Topology::default()).unwrap_err();
     assert!(error.to_string().contains("slot 5 has epoch 3"), "{error}");
 }
 

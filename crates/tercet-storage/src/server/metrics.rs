@@ -67,7 +67,10 @@ pub(super) async fn spawn_endpoints(
     let metrics = Arc::new(Metrics {
         wal_write_seconds,
         copied_bytes: register_counter("copied_bytes", "Bytes received from peers"),
-        io_errors: register_counter("io_errors", "Failed background operations"),
+        io_errors: register_counter(
+            "io_errors",
+            "Failed background operations, and damage found at the start",
+        ),
         scrub_passes: register_counter("scrub_passes", "Completed passes of the scrubber"),
         compared_digests: register_counter("compared_digests", "Slots compared with a peer"),
         fetches: register_counter("fetches", "Fetch requests"),

@@ -129,7 +129,8 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
         .await
         .context("cannot register with the controllers")?;
     let topology = controller.get_topology();
-    disk.check_topology(&topology)?;
+    disk.check_topology(id, &topology)?;
+    metrics.io_errors.inc_by(disk.has_found_damage.into());
     let (node, writer) = StorageNode::start(disk, id, &topology, read_clock());
 
     let (fatal_errors, mut fatal_error_receiver) = mpsc::channel(1);

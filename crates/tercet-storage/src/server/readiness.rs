@@ -44,6 +44,11 @@ pub(super) fn check_readiness(server: &Server) -> Result<(), String> {
     let unreachable_count = count_slots_with_silent_owner(server);
     if missing_count > 0 {
         Err(format!("{missing_count} slots have no working replica in this zone"))
+    } else if server.node.is_disk_unconfirmed() {
+        Err(format!(
+            "{own_count} slots are catching up; after a reboot, a slot without a running owner \
+             needs all three zones, or --trust-disk"
+        ))
     } else if own_count > 0 {
         Err(format!("{own_count} slots are catching up"))
     } else if unreachable_count > 0 {

@@ -108,12 +108,7 @@ fn write_acknowledged_by_a_superseded_process_survives() {
 #[test]
 fn write_acknowledged_beside_a_cloned_machine_survives() {
     let value = overwrite_beside_copy(|pid| {
-        let descriptors = list_files(Path::new(&format!("/proc/{pid}/fd")), "");
-        let path = descriptors
-            .iter()
-            .flat_map(fs::read_link)
-            .find(|path| path.to_string_lossy().starts_with("/dev/shm/tercet-storage-"))
-            .unwrap();
+        let path = find_mark_file(pid);
         let mark = fs::read(&path).unwrap();
         fs::remove_file(&path).unwrap();
         fs::write(&path, mark).unwrap();

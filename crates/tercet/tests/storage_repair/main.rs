@@ -78,6 +78,15 @@ fn send_http_request(cluster: &Cluster, node: NodeIndex, path: &str) -> io::Resu
     Ok(response)
 }
 
+fn find_mark_file(pid: u32) -> PathBuf {
+    let descriptors = list_files(Path::new(&format!("/proc/{pid}/fd")), "");
+    descriptors
+        .iter()
+        .flat_map(fs::read_link)
+        .find(|path| path.to_string_lossy().starts_with("/dev/shm/tercet-storage-"))
+        .unwrap()
+}
+
 fn read_metric(cluster: &Cluster, node: NodeIndex, name: &str) -> Option<u64> {
     let (response, prefix) =
         (send_http_request(cluster, node, "/metrics").ok()?, format!("tercet_storage_{name} "));
@@ -198,6 +207,7 @@ fn corrupt_manifest_is_quarantined_until_node_is_rebuilt() {
     cluster.restart(a);
     verify_rebuilt_node(&mut cluster, a, b, 0);
     assert!(cluster.read_log(a).contains("quarantining"));
+    assert!(read_metric(&cluster, a, "io_errors_total") > Some(0));
     wait_until("the old files are removed", DEFAULT_TIMEOUT, || {
         list_files(&directory, "quarantined-").is_empty()
     });

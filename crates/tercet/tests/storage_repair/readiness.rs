@@ -38,3 +38,20 @@ fn node_that_hears_from_no_other_zone_is_not_ready() {
     other_nodes.iter().for_each(|&node| cluster.resume(node));
     wait_until("the node is ready again", DEFAULT_TIMEOUT, || has_status(" 200 "));
 }
+
+#[test]
+fn status_and_readiness_explain_the_wait_after_a_reboot() {
+    let (mut cluster, [a, _, c]) = start_cluster(configure_cluster().compute_nodes(1));
+    let (owner, mark_path) = (cluster.find_owner("key"), find_mark_file(cluster.node(a).pid));
+    cluster.kill_nodes(&[owner, a, c]);
+    fs::remove_file(mark_path).unwrap();
+    [a, owner].into_iter().for_each(|node| cluster.restart(node));
+    wait_until("/ready names the reboot", DEFAULT_TIMEOUT, || {
+        send_http_request(&cluster, a, "/ready").is_ok_and(|text| text.contains("--trust-disk"))
+    });
+    let expected = format!("wait for both other zones: {}.", cluster.node(a).address);
+    wait_until("the status names the reboot", DEFAULT_TIMEOUT, || {
+        cluster.run_command(&["status"]).contains(&expected)
+    });
+    assert_eq!(read_metric(&cluster, a, "io_errors_total"), Some(0));
+}
