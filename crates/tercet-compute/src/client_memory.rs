@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crossbeam_utils::CachePadded;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::config::ComputeConfig;
 use crate::script_memory::ScriptMemory;
@@ -26,6 +26,8 @@ pub(crate) struct ClientMemory {
     pub overcommit_permit: Semaphore,
     /// The number of connections that were closed because they held memory without progress.
     pub reclaimed_connection_count: AtomicUsize,
+    /// Notified when a killed connection has released its charge.
+    pub reclaim_notification: Notify,
     pub scripts: ScriptMemory,
 }
 
@@ -39,6 +41,7 @@ impl ClientMemory {
             used_bytes: Default::default(),
             overcommit_permit: Semaphore::new(1),
             reclaimed_connection_count: AtomicUsize::new(0),
+            reclaim_notification: Notify::new(),
             scripts: ScriptMemory::new(limit_bytes as usize / 2),
         }
     }
@@ -51,6 +54,11 @@ impl ClientMemory {
     #[inline]
     pub fn get_threshold_bytes(&self) -> usize {
         self.limit_bytes / 2
+    }
+
+    /// The maximum usage with buffers that closing their connections would release.
+    pub fn get_reclaimable_limit_bytes(&self) -> usize {
+        self.get_threshold_bytes() + self.limit_bytes / 4
     }
 
     #[inline]

@@ -151,7 +151,9 @@ impl ServerContext<'_> {
     pub(super) async fn wait_for_reply_memory(&mut self, bytes: usize) -> CommandResult {
         let (total_bytes, memory) = (self.reply.get_offset() + bytes, &self.node.client_memory);
         match self.origin {
-            Origin::Client => self.session.wait_for_reply_memory(total_bytes).await,
+            Origin::Client => {
+                self.session.wait_for_reservation(total_bytes, memory.get_threshold_bytes()).await
+            }
             Origin::Transaction => {
                 let account = &self.session.memory_account;
                 if account.poll_reservation(total_bytes, memory.limit_bytes) {
@@ -197,15 +199,30 @@ impl ServerContext<'_> {
 }
 
 impl SessionState {
-    /// Waits until `bytes` are reserved for the current operation. It must not hold a slot's lock.
+    /// Waits until `bytes` are reserved for a whole reply. The operation must not hold a slot's lock.
     pub async fn wait_for_reply_memory(&self, bytes: usize) -> CommandResult {
+        // Incomplete replies of KEYS or SCAN can fill the threshold until the queue is empty.
+        self.wait_for_reservation(bytes, self.node.client_memory.get_reclaimable_limit_bytes())
+            .await
+    }
+
+    /// `raised_threshold_bytes` applies once a stalled connection has been closed during the wait.
+    async fn wait_for_reservation(
+        &self,
+        bytes: usize,
+        raised_threshold_bytes: usize,
+    ) -> CommandResult {
         let memory = &self.node.client_memory;
+        let initial_count = memory.reclaimed_connection_count.load(Relaxed);
         let mut reservation = poll_fn(|_| {
+            let has_reclaimed = memory.reclaimed_connection_count.load(Relaxed) > initial_count;
+            let max_used_bytes =
+                if has_reclaimed { raised_threshold_bytes } else { memory.get_threshold_bytes() };
             let is_ready = self.client.is_killed()
-                || self.memory_account.poll_reservation(bytes, memory.get_threshold_bytes());
+                || self.memory_account.poll_reservation(bytes, max_used_bytes);
             if is_ready { Poll::Ready(()) } else { Poll::Pending }
         });
-        let mut reclaimed_count = memory.reclaimed_connection_count.load(Relaxed);
+        let mut reclaimed_count = initial_count;
         while tokio::time::timeout(MEMORY_TIMEOUT, &mut reservation).await.is_err() {
             // The queue is first in, first out, so it ends if its stalled connections are being closed.
             let new_count = memory.reclaimed_connection_count.load(Relaxed);

@@ -1,6 +1,7 @@
 //! Frees client memory that connections hold without making progress.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -19,7 +20,7 @@ pub(super) async fn close_stalled_connections(node: &'static Node) {
     // The time of each large connection's last progress, and its transferred bytes then.
     let mut progress_marks = HashMap::new();
     loop {
-        tokio::time::sleep(CHECK_INTERVAL).await;
+        _ = tokio::time::timeout(CHECK_INTERVAL, wake_waiters_on_reclaim(node)).await;
         let (previous_marks, now) = (std::mem::take(&mut progress_marks), Instant::now());
         if !memory.is_constrained() && memory.overcommit_permit.available_permits() > 0 {
             continue;
@@ -42,14 +43,28 @@ pub(super) async fn close_stalled_connections(node: &'static Node) {
                 }
             }
         }
-        let get_waiters =
-            || clients.iter().filter(|client| client.activity.awaits_memory.load(Relaxed));
-        if get_waiters().next().is_some() || memory.is_constrained() {
+        if iter_waiters(&clients).next().is_some() || memory.is_constrained() {
             close_largest_connections(memory, stalled_clients);
         }
-        // A release wakes nobody, so the waiters check again.
-        get_waiters().for_each(|client| client.waker.wake_by_ref());
+        // Other releases wake nobody, so the waiters check again.
+        wake_waiters(&clients);
     }
+}
+
+/// The queue for the overcommit permit refills reclaimed memory in less than [`CHECK_INTERVAL`].
+async fn wake_waiters_on_reclaim(node: &Node) {
+    loop {
+        node.client_memory.reclaim_notification.notified().await;
+        wake_waiters(&node.clients.collect_all());
+    }
+}
+
+fn iter_waiters(clients: &[Arc<Client>]) -> impl Iterator<Item = &Arc<Client>> {
+    clients.iter().filter(|client| client.activity.awaits_memory.load(Relaxed))
+}
+
+fn wake_waiters(clients: &[Arc<Client>]) {
+    iter_waiters(clients).for_each(|client| client.waker.wake_by_ref());
 }
 
 /// Closes `stalled_clients`, given with their sizes, until the usage is half of the threshold.

@@ -155,8 +155,11 @@ impl MemoryAccount {
         let is_waiting = std::mem::take(&mut charge.is_waiting);
         let keeps_overcommit_permit = if charge.has_overcommit_permit() {
             // Stalled connections are closed together, so none should keep the others waiting.
-            let margin_bytes = if is_reclaimable { self.memory.limit_bytes / 4 } else { 0 };
-            !self.try_charge(charge, held_bytes, self.memory.get_threshold_bytes() + margin_bytes)
+            let max_used_bytes = match is_reclaimable {
+                true => self.memory.get_reclaimable_limit_bytes(),
+                false => self.memory.get_threshold_bytes(),
+            };
+            !self.try_charge(charge, held_bytes, max_used_bytes)
         } else {
             // The length of some replies, such as that of CLIENT LIST, is known only once they exist.
             let is_expected = held_bytes <= charge.bytes + MAX_UNRESERVED_BYTES;
@@ -181,6 +184,10 @@ impl MemoryAccount {
 
 impl Drop for MemoryAccount {
     fn drop(&mut self) {
-        self.memory.release_charge(self.charge.get_mut().bytes);
+        let bytes = self.charge.get_mut().bytes;
+        self.memory.release_charge(bytes);
+        if bytes > 0 && self.client.is_killed() {
+            self.memory.reclaim_notification.notify_one();
+        }
     }
 }

@@ -87,6 +87,27 @@ fn clients_that_do_not_read_the_replies_of_keys() {
     node.assert_bounded();
 }
 
+#[test]
+fn large_reply_does_not_wait_for_the_incomplete_key_lists_of_stalled_clients() {
+    let mut node = Node::start();
+    node.add_long_keys();
+    // Listings that start together each reserve a part of the budget, and then wait for the rest.
+    let _streams = node.send_without_reading(b"BLPOP start 0\nKEYS *\n");
+    node.client.wait_for_blocked_clients(CONNECTION_COUNT);
+    node.client.call(&format!("RPUSH start{}", " x".repeat(CONNECTION_COUNT)));
+    let count_clients =
+        |client: &mut Client| client.read_info_counter("connected_clients") as usize;
+    wait_until("stalled connections are closed", DEFAULT_TIMEOUT, || {
+        count_clients(&mut node.client) < CONNECTION_COUNT
+    });
+    node.assert_bounded();
+    let client_count = count_clients(&mut node.client);
+    assert!(
+        client_count > CONNECTION_COUNT * 2 / 3,
+        "GET waited until {client_count} clients remained"
+    );
+}
+
 /// Each reply needs the overcommit permit, so closing its connection takes over a second.
 #[test]
 fn large_reply_waits_for_as_long_as_stalled_clients_are_being_closed() {
