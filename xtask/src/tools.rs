@@ -54,6 +54,10 @@ pub fn install_python_packages(shell: &Shell) -> anyhow::Result<()> {
             Ok(cmd!(shell, "{directory}/bin/pip install --quiet --disable-pip-version-check --requirement {requirements}").run()?)
         },
     )?;
+    let old_package = "redis==6.4.0";
+    install_once(shell, "target/tools/redis-py-6", old_package, |target| {
+        Ok(cmd!(shell, "{directory}/bin/python -m pip install --quiet --disable-pip-version-check --no-deps --target {target} {old_package}").run()?)
+    })?;
     prepend_to_path(shell, directory.join("bin"))
 }
 

@@ -64,8 +64,10 @@ const connectors = {
     const client = new Cluster(addresses, { enableAutoPipelining: true }).on("error", () => {});
     const keys = ["order", ...Array.from({ length: BATCH_LENGTH }, (_, index) => `key${index}`)];
     return async () => {
-      const requests = keys.map((key, index) => sleep(index % 10).then(() => client.incr(key)));
-      const results = await Promise.allSettled(requests);
+      // The node's other commands stay queued until this one has followed its redirect.
+      const pop = client.blpop("{order}queue", 0.5);
+      const requests = keys.map((key) => sleep(1).then(() => client.incrby(key, BATCH_LENGTH)));
+      const results = await Promise.allSettled([pop, ...requests]);
       return results.some((result) => "reason" in result && /allocation group/.test(result.reason));
     };
   },
@@ -88,7 +90,11 @@ const connectors = {
     return async () => {
       const client = await connection;
       const pops = [0, 1, 2].map(() => client.blPop("{order}queue", 0.2));
-      const results = await Promise.allSettled([...pops, client.incrBy("order", BATCH_LENGTH)]);
+      const write = client.incrBy("order", BATCH_LENGTH);
+      const pipelines = Array.from({ length: 150 }, (_, index) =>
+        sleep(5 * index).then(() => client.multi().incr("order").execAsPipeline()),
+      );
+      const results = await Promise.allSettled([...pops, write, ...pipelines]);
       return results.some((result) => result.status === "rejected");
     };
   },

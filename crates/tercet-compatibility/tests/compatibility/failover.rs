@@ -202,3 +202,23 @@ fn bullmq_worker_recovers_from_a_timeout_at_its_start() {
         has_recovered.then_some(()).ok_or("the worker hangs".into()),
     );
 }
+
+fn check_redis_py_6(scenario: &str, symptom: &str) {
+    let cluster = Cluster::start();
+    let [failed, healthy] = ["a", "b"].map(|key| cluster.node(cluster.find_owner(key)));
+    let port = healthy.address.rsplit(':').next().unwrap();
+    let mut command = build_script_command("python/old_redis_py.py");
+    let output = crate::run_program(command.args([scenario, &failed.pid.to_string(), port]));
+    let has_fault = output.contains("fault: True");
+    tercet_testkit::allow_known_failure(if has_fault { Err(symptom.into()) } else { Ok(()) });
+}
+
+#[test]
+fn asyncio_pipeline_of_redis_py_6_repeats_no_write_on_a_healthy_node() {
+    check_redis_py_6("pipeline", "a repeated HSET overwrote an acknowledged HINCRBY");
+}
+
+#[test]
+fn transactions_of_redis_py_6_recover_from_a_crash() {
+    check_redis_py_6("transaction", "a transaction for a healthy slot raised AttributeError");
+}

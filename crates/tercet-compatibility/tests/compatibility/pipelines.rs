@@ -176,7 +176,22 @@ fn auto_pipelining_of_ioredis_gets_no_error_in_moves() {
 
 #[test]
 fn node_redis_pipelines_get_no_redirect_in_consecutive_moves() {
-    let is_successful = !has_faulty_batches("node-redis-pipeline", move_slot_repeatedly);
+    let is_successful = !has_faulty_batches("node-redis-pipeline", |cluster| {
+        let [owner, other] =
+            ["order", "c"].map(|key| &cluster.node(cluster.find_owner(key)).address);
+        // Each return of `other` postpones the reports of `owner`, until its forwarding has ended.
+        let start = std::time::Instant::now();
+        for index in (0..).take_while(|_| start.elapsed() < Duration::from_secs(5)) {
+            cluster.run_command(&["drain", other]);
+            if index == 1 {
+                cluster.run_command(&["drain", owner]);
+            }
+            cluster.run_command(&["drain", other, "--cancel"]);
+            wait_until("the slot returns", DEFAULT_TIMEOUT, || {
+                cluster.node(cluster.find_owner("c")).address == *other
+            });
+        }
+    });
     allow_known_failure(is_successful.then_some(()).ok_or("node-redis returned MOVED".into()));
 }
 

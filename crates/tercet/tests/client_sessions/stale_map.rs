@@ -264,3 +264,23 @@ fn node_without_controllers_stops_redirecting_to_a_crashed_node() {
                 .all(|owner| owner.address != *failed_address)
     });
 }
+
+/// Predis drops each node that closes its connection, and a Celery worker exits on an error reply.
+#[test]
+fn storage_outage_only_delays_requests() {
+    let cluster = crate::support::start_single_node();
+    let [mut idle_client, mut writer] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    writer.wait_for_reply("SET k 1", "+OK");
+    cluster.find_nodes(Role::Storage)[..2].iter().for_each(|&index| cluster.pause(index));
+    writer.send("SET k 2");
+    for client in [&mut writer, &mut idle_client] {
+        client.0.set_timeout(Duration::from_secs(5));
+        tercet_testkit::allow_known_failure(match client.0.receive() {
+            Ok(reply) => reply.as_error().map_or(Ok(()), |error| Err(error.into())),
+            Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => {
+                Err("the connection was closed".into())
+            }
+            Err(_) => Ok(()),
+        });
+    }
+}

@@ -1,0 +1,60 @@
+"""Kills the process PID under redis-py 6, and prints whether a known fault of that version shows.
+
+PID must own the key `a`, and another node the key `b`.
+
+Usage: old_redis_py.py pipeline|transaction PID PORT
+"""
+
+import asyncio
+import contextlib
+import importlib
+import os
+import signal
+import sys
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(sys.prefix).parent / "redis-py-6"))
+redis = importlib.import_module("redis")
+assert redis.__version__.startswith("6."), redis.__version__
+
+
+async def has_pipeline_fault(pid: int, port: int) -> bool:
+    async with redis.asyncio.RedisCluster(host="127.0.0.1", port=port) as client:
+        await client.pipeline().hset("b", "gold", 0).get("a").execute()
+        # The crash follows the healthy node's replies.
+        os.kill(pid, signal.SIGSTOP)
+        asyncio.get_running_loop().call_later(3, os.kill, pid, signal.SIGKILL)
+        pipeline = client.pipeline().hset("b", "gold", 10).hincrby("b", "gold", 5).get("a")
+        with contextlib.suppress(redis.RedisError, redis.exceptions.RedisClusterException):
+            await pipeline.execute()
+            return int(await client.hget("b", "gold")) == 10
+        return False
+
+
+def has_transaction_fault(pid: int, port: int) -> bool:
+    client = redis.RedisCluster(host="127.0.0.1", port=port)
+
+    def is_broken(key: str) -> bool:
+        try:
+            with client.pipeline(transaction=True) as pipeline:
+                pipeline.incr(key).execute()
+        except Exception as error:
+            return isinstance(error, AttributeError)
+        return False
+
+    assert not is_broken("a")
+    os.kill(pid, signal.SIGKILL)
+    deadline = time.monotonic() + 5
+    while time.monotonic() < deadline:
+        is_broken("a")
+        time.sleep(0.02)
+    return is_broken("b")
+
+
+if __name__ == "__main__":
+    pid, port = map(int, sys.argv[2:])
+    if sys.argv[1] == "pipeline":
+        print(f"fault: {asyncio.run(has_pipeline_fault(pid, port))}")
+    else:
+        print(f"fault: {has_transaction_fault(pid, port)}")
