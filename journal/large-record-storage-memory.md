@@ -16,7 +16,9 @@ With a stream of 100 MB, the worst node grew by 3.5, 6.6 and 6.6 times its size 
 record: it asks both peers, and receives and decodes each answer whole. That needs records to be read in fragments.
 
 **Third attempt.** The state file is written in parts (`checked_file_of_several_buffers_is_read_back`), and a replica receives a large record from one peer only. The digest that now confirms a load does not build a
-stream (`stream_is_hashed_in_parts_without_keeping_its_entries`), though it does build a list. The test still saw 4 or 5 times the size in 4 of 12 runs. In a profile of page faults, that node had part of the owner's record, two copies of the
+stream (`stream_is_hashed_in_parts_without_keeping_its_entries`). The test still saw 4 or 5 times the size in 4 of 12 runs. In a profile of page faults, that node had part of the owner's record, two copies of the
 peer's, and as much again in its read threads, probably for folding the old stream for each of its readers.
+
+**Lists.** That digest built a second copy of a list, on both nodes. It now hashes pushes as they pass (`list_is_hashed_without_keeping_its_elements`). For a list of 200 MB they grew by 225 MiB instead of 417, since each still folds it once.
 
 **Test.** `takeover_after_a_large_record_needs_few_copies_of_it_in_storage`, which is expected to fail.

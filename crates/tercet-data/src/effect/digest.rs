@@ -11,7 +11,7 @@ use super::{Effect, EffectEncoder, EffectError, Opcode, decode_effects};
 use crate::entry::Entry;
 use crate::stream::{Stream, StreamDelta, StreamId};
 use crate::value::LargeValue;
-use crate::{ValueView, hash_member};
+use crate::{ValueView, hash_member, varint};
 
 /// Only digests of one scope are comparable.
 #[derive(Clone, Copy, PartialEq)]
@@ -21,8 +21,8 @@ pub enum DigestScope {
     Complete,
 }
 
-/// Consumes the effects of a scan or a fetch. Member updates and stream entries are hashed as they
-/// pass, so a large sorted set or stream needs no memory.
+/// Consumes the effects of a scan or a fetch. Member updates, pushes and stream entries are hashed as
+/// they pass, so a large collection needs no memory.
 pub struct DigestBuilder {
     scope: DigestScope,
     /// A packed value also has other members, whose updates the read omits.
@@ -35,10 +35,36 @@ pub struct DigestBuilder {
     value: Option<Entry>,
     /// The hash of that value up to the stream entries that were removed from it.
     prefix_hash: Option<u64>,
+    /// By `End`, the elements that were pushed to that value.
+    pushed_elements: [SequenceHash; 2],
     /// The hashes of that value's members, which member updates can supersede.
     base_members: BTreeMap<Vec<u8>, u64>,
     scratch: Vec<u8>,
     finished_keys: Vec<(u64, u64)>,
+}
+
+/// A polynomial hash, which can grow at both ends.
+#[derive(Clone, Copy)]
+struct SequenceHash {
+    hash: u64,
+    /// The weight of an element that follows the sequence.
+    next_weight: u64,
+}
+
+impl SequenceHash {
+    const EMPTY: Self = Self { hash: 0, next_weight: 1 };
+    const BASE: u64 = 0x9e37_79b9_7f4a_7c15;
+
+    fn from_element(element: &[u8]) -> Self {
+        Self { hash: xxh3_64(element), next_weight: Self::BASE }
+    }
+
+    fn append_sequence(self, other: Self) -> Self {
+        Self {
+            hash: self.hash.wrapping_add(self.next_weight.wrapping_mul(other.hash)),
+            next_weight: self.next_weight.wrapping_mul(other.next_weight),
+        }
+    }
 }
 
 fn hash_metadata(key_hash: u64, value: &Entry) -> u64 {
@@ -75,6 +101,7 @@ impl DigestBuilder {
             digest,
             value,
             prefix_hash: None,
+            pushed_elements: [SequenceHash::EMPTY; 2],
             base_members,
             scratch,
             finished_keys,
@@ -114,6 +141,12 @@ impl DigestBuilder {
             (self.key_hash, self.digest) = (Some(effect.key_hash), 0);
             effect.key.clone_into(&mut self.key);
         }
+        // Storage folds every other change of a list, so no later effect refers to these elements.
+        if self.scope == DigestScope::Complete
+            && matches!(effect.opcode, Opcode::PushFront | Opcode::PushBack)
+        {
+            return self.hash_pushed_elements(effect);
+        }
         let Some(member) = effect.member else { return apply_effect(&mut self.value, effect) };
         self.hash_value(true);
         self.base_members.remove(member);
@@ -123,8 +156,22 @@ impl DigestBuilder {
         Ok(())
     }
 
+    fn hash_pushed_elements(&mut self, effect: Effect<'_>) -> Result<(), EffectError> {
+        let ([front, back], mut body) = (&mut self.pushed_elements, effect.body);
+        while !body.is_empty() {
+            let element = varint::read_bytes(&mut body).ok_or(effect.to_error())?;
+            let element = SequenceHash::from_element(element);
+            match effect.opcode {
+                Opcode::PushFront => *front = element.append_sequence(*front),
+                _ => *back = back.append_sequence(element),
+            }
+        }
+        Ok(())
+    }
+
     /// Consumes `value`. Each member is hashed as the update that would add it.
     fn hash_value(&mut self, has_member_updates: bool) {
+        let [front, back] = std::mem::replace(&mut self.pushed_elements, [SequenceHash::EMPTY; 2]);
         let (Some(key_hash), Some(value)) = (self.key_hash, self.value.take()) else { return };
         let mut hash = self.prefix_hash.take().unwrap_or_else(|| hash_metadata(key_hash, &value));
         let mut add_bytes = |bytes: &[u8]| hash = xxh3_64_with_seed(bytes, hash);
@@ -143,6 +190,10 @@ impl DigestBuilder {
         };
         match value.view(&[]) {
             ValueView::String(value) => add_bytes(value),
+            ValueView::List(list) if self.scope == DigestScope::Complete => {
+                let parts = list.iter().map(SequenceHash::from_element).chain([back]);
+                add_bytes(&parts.fold(front, SequenceHash::append_sequence).hash.to_le_bytes());
+            }
             ValueView::List(list) => list.iter().for_each(add_bytes),
             ValueView::Hash(map) => map.iter().for_each(|(field, value)| {
                 add_member(field, &|encoder| {
@@ -171,7 +222,7 @@ impl DigestBuilder {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{KeyHasher, SlotTable};
+    use crate::{End, KeyHasher, SlotTable};
 
     fn compute_digests(effects: &[u8]) -> Vec<(u64, u64)> {
         let mut builder = DigestBuilder::new(DigestScope::Complete, 0..=u64::MAX);
@@ -207,6 +258,35 @@ mod tests {
 
         assert_eq!(compute_digests(&packed), compute_digests(&encode_updates(2.0)));
         assert_ne!(compute_digests(&packed), compute_digests(&encode_updates(3.0)));
+    }
+
+    #[test]
+    fn list_is_hashed_without_keeping_its_elements() {
+        let encode_pushes = |front: &str, back: &str| {
+            let mut effects = Vec::new();
+            let mut encoder = EffectEncoder::new(&mut effects, 1, b"key");
+            encoder.put_empty_value(Opcode::PutList, None);
+            encoder.push_elements(End::Back, back.as_bytes().chunks(1));
+            encoder.push_elements(End::Front, front.as_bytes().chunks(1).rev());
+            effects
+        };
+        let (mut list, mut packed) = (None, Vec::new());
+        decode_effects(&encode_pushes("b", "c"))
+            .try_for_each(|effect| apply_effect(&mut list, effect?))
+            .unwrap();
+        let mut encoder = EffectEncoder::new(&mut packed, 1, b"key");
+        encoder.put_entry(&list.unwrap());
+        encoder.push_elements(End::Front, [&b"a"[..]]);
+        encoder.push_elements(End::Back, [&b"d"[..]]);
+        for (front, back) in [("", "abcd"), ("abc", "d"), ("ba", "cd"), ("ab", "dc"), ("ab", "c")] {
+            let is_equal = compute_digests(&encode_pushes(front, back)) == compute_digests(&packed);
+            assert_eq!(is_equal, [front, back].concat() == "abcd", "{front} and {back}");
+        }
+
+        let mut builder = DigestBuilder::new(DigestScope::Complete, 0..=u64::MAX);
+        builder.add_effects(&encode_pushes("ab", "cd")).unwrap();
+        let view = builder.value.as_ref().unwrap().view(&[]);
+        assert!(matches!(view, ValueView::List(list) if list.iter().next().is_none()));
     }
 
     #[test]
