@@ -8,3 +8,6 @@ that stayed open.
 **Fix.** The greeting waits for an accepted `Hello`, and a read for another node closes its connection. Both compare node IDs, which the previous release also sends, and which also differ between two disks at one address.
 
 **Tests.** `node_is_used_again_after_its_address_has_led_to_a_node_with_more_boots`, `read_connection_to_another_node_is_closed`.
+
+**The scrubber.** A tester's reading (model-run) found the same mistake in requests for digests, so a node could confirm its slots against itself. From cluster version 5 they name their node.
+Test: `scrubber_does_not_compare_digests_with_another_node_at_a_peers_address`.

@@ -24,8 +24,9 @@ pub(super) enum ControlRequest {
     ComputeDigest(Slot),
     /// Answered, once the append thread is running, by whether any slot lacks records.
     CheckLag,
-    /// Like `ComputeDigest`, with [`DigestScope::Complete`]. Since cluster version 5.
-    ComputeCompleteDigest(Slot),
+    /// Like `ComputeDigest`, with [`DigestScope::Complete`]. Since cluster version 5. A node other than
+    /// the named one closes the connection.
+    ComputeCompleteDigest(Slot, NodeId),
     /// The sender has found a difference, which the recipient must check too. It has no answer.
     /// Since cluster version 5.
     VerifySlot(Slot),
@@ -54,8 +55,11 @@ pub(super) async fn serve_connection(
 ) -> anyhow::Result<()> {
     loop {
         match connection.receive().await? {
+            ControlRequest::ComputeCompleteDigest(_, node) if node != server.node.id() => {
+                anyhow::bail!("the digest was requested of storage node {node}");
+            }
             request @ (ControlRequest::ComputeDigest(slot)
-            | ControlRequest::ComputeCompleteDigest(slot)) => {
+            | ControlRequest::ComputeCompleteDigest(slot, _)) => {
                 let scope = match request {
                     ControlRequest::ComputeDigest(_) => DigestScope::WithoutConsumers,
                     _ => DigestScope::Complete,

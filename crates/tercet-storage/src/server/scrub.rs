@@ -160,7 +160,7 @@ impl Comparison<'_> {
     ) -> io::Result<Connection> {
         let request = match self.scope {
             DigestScope::WithoutConsumers => ControlRequest::ComputeDigest(slot),
-            DigestScope::Complete => ControlRequest::ComputeCompleteDigest(slot),
+            DigestScope::Complete => ControlRequest::ComputeCompleteDigest(slot, peer),
         };
         self.server.send_control_request(peer, connection, &request).await
     }

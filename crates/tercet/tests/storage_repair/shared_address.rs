@@ -96,3 +96,21 @@ fn read_connection_to_another_node_is_closed() {
         connection.receive::<ReadResponse>().await.unwrap_err();
     });
 }
+
+#[test]
+fn scrubber_does_not_compare_digests_with_another_node_at_a_peers_address() {
+    let mut cluster = configure_cluster().compute_nodes(1).start();
+    let [node, peer, _] = cluster.find_nodes(Role::Storage).try_into().unwrap();
+    let address = format!("127.0.0.1:{}", cluster.allocate_port());
+    Proxy::start(&address, f64::INFINITY).set_target(&cluster.node(node).address);
+    cluster.node_mut(peer).set_flag("--advertise", &address);
+    cluster.restart(peer);
+    let wire = WireClient::connect(&cluster);
+    wait_until("the peer has registered", DEFAULT_TIMEOUT, || {
+        wire.read_topology().storage_nodes.values().any(|node| node.address == address)
+    });
+    cluster.node_mut(node).set_flag("--scrub-interval", "1s");
+    cluster.restart(node);
+    wait_for_metric(&cluster, node, "scrub_passes_total", 1);
+    assert_eq!(read_metric(&cluster, node, "compared_digests_total"), Some(0));
+}
