@@ -37,10 +37,13 @@ time: `scan_does_not_wait_for_a_paused_peer`.
 | Overload | A fetch needs room at two replicas, and a peer always computes digests | `answer_is_not_used_if_the_second_replica_is_overloaded_or_disputed` |
 | One replica is silent, and another briefly behind | That one is asked again | `replica_that_was_behind_is_asked_again_for_a_confirmation` |
 | A reader needs only a large key's type and deadline | They have a digest of their own, ahead of the key's | `differing_deadline_of_an_unloaded_large_key_is_not_served` |
-| A reader needs only its first members | It reads their range again, to its end | None |
+| A reader needs only its first members | It reads their range again, to its end | `differing_first_fields_of_an_unloaded_large_hash_are_not_served` |
 
 The runbook's choice among three copies relied on the first exemption, and now needs `--accept-data-loss`. Its test, `operator_chooses_one_of_three_differing_replicas`, showed that the procedure never
 finished: a disputed slot counted as lagging, which postponed the replacement of the emptied node.
+
+**Second regression.** An independent review (model-run) cut one storage node from both peers. Each scan waited 2 s for them before it failed, so 60 large lists took 20 s to load. A node now skips peers that it knows to be
+silent, and they take 0.4 s: `isolated_node_refuses_scans_without_waiting_for_its_peers`.
 
 **Not fixed.** The only usable replica is served unconfirmed, since nothing can be compared with it. Refusing it would stop every takeover beside a witness, and every rebuild while a zone is down:
 `only_usable_replica_is_not_served_if_it_differs`.
@@ -49,4 +52,5 @@ finished: a disputed slot counted as lagging, which postponed the replacement of
 whole slot: the first GET after a takeover took 3.6 s with 2M keys of 100 bytes in the slot and 13.2 s with 8M, against 0.3 s (one run each, development build, busy machine). So every large slot would miss
 the 10 s in an ordinary crash, and a later fetch of an evicted key would still read one replica. It was removed.
 
-**Cost.** A slot cannot be loaded while its three replicas differ, or two are known to differ and the third is down.
+**Cost.** A slot cannot be loaded while its three replicas differ, or two differ and the third is down. Loads, large keys and backups fail while no two replicas reach each other.
+With a zone down, cold reads at saturation fell from 127,000 to 70,000 per second (medians of three). The capacity of overloaded disks should halve too, which was not measured.

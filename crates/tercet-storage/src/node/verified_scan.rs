@@ -137,6 +137,8 @@ impl Verifier<'_> {
         peers.sort_by_key(|peer| self.candidates.first() != Some(peer));
         (self.confirmed_count, self.has_difference) = (0, false);
         (self.candidates, self.may_be_last_copy) = (peers.repeat(peers.len()), peers.is_empty());
+        // An isolated node must fail at once, so that its reader turns to the other two.
+        self.candidates.retain(|&peer| peers.len() == 1 || self.reader.is_available(peer));
         self.delayed_peers.clear();
         self.select_peer()
     }

@@ -32,7 +32,7 @@ const SLOW_PEER_DURATION: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(super) struct PeerLink {
     /// Of the last request for the peer's lag, which waits for its disk. From [`PEER_TIMEOUT`] on,
-    /// the peer is asked for digests only if the other gives no answer.
+    /// the peer is asked for digests only if the other is down.
     pub latency: Duration,
     timeout_time: Option<Instant>,
     idle_connections: Vec<Connection>,

@@ -202,22 +202,33 @@ fn operator_chooses_one_of_three_differing_replicas() {
     wait_until_ready(&cluster, nodes[0]);
 }
 
-/// Writes a key of 2 MB with `command`, which gets a distinct last argument of 10 KB each time.
-fn start_with_large_key(command: &str) -> Cluster {
+/// Runs each command with a last argument that is too long for a fetch. The key loads slowly.
+fn start_with_large_key(commands: &[&str]) -> Cluster {
     let builder = Cluster::builder().threads(1).compute_nodes(1);
     let cluster = builder.env("TERCET_MAX_LOAD_RATE", "1MB").start();
-    let mut client = cluster.connect();
-    for index in 0..200 {
-        let element = format!("written-{index}{}", "x".repeat(10_000));
-        client.call_until_success([command, "large", &element]);
+    let value = format!("written{}", "x".repeat(1_100_000));
+    for command in commands {
+        cluster.connect().call_until_success(Vec::from_iter(command.split(' ').chain([&*value])));
     }
     cluster
 }
 
 #[test]
+fn differing_first_fields_of_an_unloaded_large_hash_are_not_served() {
+    let cluster = start_with_large_key(&["HSET large 1", "HSET large 2", "HSET large 3"]);
+    let (mut cluster, nodes) = change_cluster(cluster, b"written", b"W", false);
+    nodes.iter().for_each(|&node| wait_until_ready(&cluster, node));
+    restart_compute_node(&mut cluster);
+    // EXISTS reads the first fields, because only a live field proves that a hash exists.
+    let script = "local text = redis.call('EXISTS', KEYS[1]) \
+        for n = 1, 3 do text = text .. redis.call('HGET', KEYS[1], n):sub(1, 1) end return text";
+    assert_eq!(cluster.connect().call_until_success(["EVAL", script, "1", "large"]), "1www".into());
+}
+
+#[test]
 fn differing_deadline_of_an_unloaded_large_key_is_not_served() {
     const DEADLINE_MS: u64 = 0x7f12_3456_7801;
-    let cluster = start_with_large_key("RPUSH");
+    let cluster = start_with_large_key(&["RPUSH large"; 3]);
     cluster.connect().call_until_success(["PEXPIREAT", "large", &DEADLINE_MS.to_string()]);
     let mut effect = Vec::new();
     EffectEncoder::new(&mut effect, 0, b"").set_deadline(Some(DEADLINE_MS));
@@ -260,4 +271,22 @@ fn scan_does_not_wait_for_a_paused_peer() {
     });
     durations.sort();
     assert!(durations[2] < Duration::from_secs(1), "{durations:?}");
+}
+
+#[test]
+fn isolated_node_refuses_scans_without_waiting_for_its_peers() {
+    let (mut cluster, nodes) = start_cluster(configure_cluster().compute_nodes(1));
+    let wire = WireClient::connect(&cluster);
+    let topology = wire.read_topology();
+    // Otherwise the peers would be recorded as down.
+    cluster.kill_nodes(&cluster.find_nodes(Role::Controller));
+    nodes[1..].iter().for_each(|&node| cluster.pause(node));
+    let mut durations = [(); 9].map(|()| {
+        let (address, start_time) = (&cluster.node(nodes[0]).address, Instant::now());
+        let items = wire.read_items(&topology, address, Service::Read, build_scan());
+        assert!(matches!(items[..], [ReadItem::Failed { .. }]), "{items:?}");
+        start_time.elapsed()
+    });
+    durations.sort();
+    assert!(durations[4] < Duration::from_secs(1), "{durations:?}");
 }
