@@ -1,38 +1,27 @@
-# Recovery at peak load is slower with confirmed reads
+# Recovery at peak load is slower with confirmed reads (open)
 
-Found by a benchmark comparison with 1394475 (model-run). Not fixed. Confirmed reads explain part of it.
+Found by a benchmark comparison with 1394475 (model-run). Recovery rose from 0.35 to 0.80 s, and the other slots' read p99 from 5.9 to 42 ms.
 
 ```sh
 tercet-bench compare --systems tercet --players 300000 --leaderboard-members 300000 --rate 150000 \
-  --zone-round-trip 1ms --threads 6 --warmup 2s --duration 12s --fault pause:zone-a@2s
+  --zone-round-trip 1ms --threads 6 --pin-threads --warmup 2s --duration 4s --fault pause:zone-a@1s
 ```
 
-Recovery rose from 0.35 to 0.80 s, and the other slots' read p99 from 5.9 to 42 ms. With `kill:compute-0@2s`, failed requests rose from 600 to 2,658.
+**Cause.** [Confirmed reads](storage-differing-replica.md), and no other change. These are medians of six alternating runs of one build on 32 idle cores. The last two columns cover the half second after the slots are assigned.
 
-**That change alone.** Three alternating runs of the same command on an idle machine, at d2a060e and at its parent:
+| Confirmed | Recovery, s | Other slots' read p99, ms | Mean fetch, ms | CPU-seconds of scans |
+|---|---|---|---|---|
+| Nothing | 0.35 | 23 | 1.1 | 0.4 |
+| Fetches | 0.63 | 52 | 2.7 | 0.4 |
+| Scans | 0.65 | 58 | 1.7 | 1.5 |
+| Both | 0.90 | 78 | 3.8 | 1.6 |
 
-| Commit | Pause: recovery, s | Pause: failed requests | Kill: failed requests |
-|---|---|---|---|
-| 3fa1310 | 0.35, 0.35, 0.35 | 5,140, 3,857, 5,033 | 441, 463, 732 |
-| d2a060e | 0.35, 0.35, 0.70 | 4,456, 4,809, 11,333 | 1,032, 1,692, 950 |
+About 23,000 fetches fall in that time. Each now crosses zones and holds one of the benchmark's 1,000 connections meanwhile, so the backlog drains more slowly. The digests of scans double the time for which the lease and append threads wait
+for a core, since all nodes share one machine.
 
-Recovery from the kill took 0.30 s in every run. The rest of the difference may come from later commits, or from noise.
+**A crash.** The reported rise from 600 to 2,658 failed requests with `kill:compute-0` did not repeat: six runs gave 885 with confirmation and 576 without. Of 15 other runs, the three with over 2,000 had 13 to 25% steal, and one of them had no confirmation.
 
-**Lower rates.** These runs shared a busy machine. At 15,000 requests per second, recovery from the pause took 0.35 and 0.45 s both before
-[confirmed reads](storage-differing-replica.md) (3fa1310) and after them (1f7861a). At 30,000, with one development build and two runs each:
+**Wrong guesses.** Fetches do not await the paused replica: none reached 50 ms. In each pause 2 to 16 scans wait 50 ms for it before they change peers.
+With `--cold`, some fetches do wait 50 to 100 ms, because confirmations share the hedge budget.
 
-| Confirmation | Pause: recovery, s | Kill: failed requests | Kill: first answer, s |
-|---|---|---|---|
-| On | 0.40, 1.40 (with a lagging generator) | 88, 100 | 0.32, 0.36 |
-| Off | 0.35, 0.35 | 75, 87 | 0.27, 0.28 |
-
-From 60,000 on, most runs were late before the fault, with or without confirmation, so they could not separate fetches, scans and other changes.
-
-**Unsupported guess.** Fetches might await the paused replica until it is recorded as down. But a trace of retries showed no confirmed fetch of this workload
-reaching 50 ms, at 30,000 to 150,000 per second. A kill with 2,913 failures had no such wait in a fetch or a scan. The likelier cause is
-the second read's work: a load takes 3.7 times the storage CPU, and this benchmark runs all nodes on the same cores.
-
-**Waits that were found.** They remain, because a change to hedging could not be measured at saturation.
-
-- In each pause, 4 to 16 scans waited 50 to 100 ms before they changed peers. In two of three overloaded pauses, one recovery scan waited 1 s for its last candidate.
-- With `--cold`, 95 fetches had one answer and waited 50 to 100 ms before they asked the third replica. Confirmations share the hedge budget.
+**Failed attempt.** Scans yielded the core after each response, and sent digests in half as many. Ten alternating runs gave 0.65 s with and without that.

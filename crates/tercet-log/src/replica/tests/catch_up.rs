@@ -237,7 +237,7 @@ fn witness_copies_the_adopted_records_before_it_acknowledges() {
     let request =
         WitnessRequest { slot: SLOT, epoch: Epoch(2), partner: PEERS[1], commit_lsn: 497 };
     harness.send(claimant, WriterMessage::Witness(vec![request]));
-    assert_eq!(harness.sync().witnessed_lsns, []);
+    assert_eq!(harness.sync().witnessed_lsns, [0u64; 0]);
 
     let request = harness.wait_for_request();
     let expected = ReadOperation::ReadLog { starts: vec![(SLOT, 498)], committed_only: false };

@@ -145,6 +145,37 @@ fn adopts_highest_epoch_over_longest_log_without_third_replica() {
 }
 
 #[test]
+fn long_history_is_pruned_without_the_third_replica() {
+    let is_pruned = |length| {
+        let (mut writer, slots, epoch) = (Writer::default(), SlotRange::new(0, 0), Epoch(100));
+        [A, B].into_iter().for_each(|node| writer.handle_connected(node));
+        writer.claim(
+            &Claim { slots, epoch, replicas: [A, B, C], learner: None, released_epoch: None },
+            0,
+        );
+        let history = build_history(&Vec::from_iter((1..=length).zip(1..)));
+        let promise = Promise { epoch, history, last_lsn: 99, ..build_empty_promise(0) };
+        [A, B]
+            .into_iter()
+            .for_each(|node| writer.handle_promises(node, vec![promise.clone()], START));
+        [A, B].map(|node| {
+            writer.handle_acknowledgements(
+                node,
+                vec![SlotProgress { slot: 0, epoch, lsn: 100 }],
+                START,
+            );
+            let messages = take_messages(&mut writer, A);
+            messages.iter().any(|message| matches!(message, WriterMessage::PruneHistory(_)))
+        })
+    };
+    let [is_pruned_by_one, is_pruned_by_two] = is_pruned(99);
+    assert!(!is_pruned_by_one);
+    tercet_testkit::expect_known_failure(
+        is_pruned_by_two.then_some(()).ok_or("the history keeps 100 entries".into()),
+    );
+}
+
+#[test]
 fn repeated_promise_is_not_a_quorum() {
     let mut writer = claim_slots(None);
     send_promise(&mut writer, A, &[], 0, 0);
