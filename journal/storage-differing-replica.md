@@ -46,7 +46,7 @@ finished: a disputed slot counted as lagging, which postponed the replacement of
 silent, and they take 0.4 s: `isolated_node_refuses_scans_without_waiting_for_its_peers`.
 
 **Not fixed.** The only usable replica is served unconfirmed, since nothing can be compared with it. Refusing it would stop every takeover beside a witness, and every rebuild while a zone is down:
-`only_usable_replica_is_not_served_if_it_differs`.
+`only_usable_replica_is_not_served_if_it_differs`. Log records are trusted on their owner's checksum. So if that is corrected too, as in these tests, a rebuild can copy the changed record and outvote the operator's choice.
 
 **Failed attempt.** Each fence made the slot disputed until a peer's digest matched, without a rate limit. The changed value was then refused instead of served. But a digest reads the
 whole slot: the first GET after a takeover took 3.6 s with 2M keys of 100 bytes in the slot and 13.2 s with 8M, against 0.3 s (one run each, development build, busy machine). So every large slot would miss

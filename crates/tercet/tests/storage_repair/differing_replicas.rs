@@ -275,7 +275,7 @@ fn scan_does_not_wait_for_a_paused_peer() {
 
 #[test]
 fn isolated_node_refuses_scans_without_waiting_for_its_peers() {
-    let (mut cluster, nodes) = start_cluster(configure_cluster().compute_nodes(1));
+    let (cluster, nodes) = start_cluster(configure_cluster().compute_nodes(1));
     let wire = WireClient::connect(&cluster);
     let topology = wire.read_topology();
     // Otherwise the peers would be recorded as down.
