@@ -128,7 +128,7 @@ async fn run_delegate(
         delegate.apply_late_refusals();
         let is_consumed = request.is_empty() || client.is_close_requested();
         if is_consumed
-            && !delegate.replies.has_pending_commits()
+            && !delegate.has_unfinished_requests()
             && let Some(state) = delegate.state.take()
         {
             return (StateTransfer(state), delegate.replies.take_buffer());

@@ -456,7 +456,7 @@ impl Session {
         let Completion { mut state, mut reply, mut dependency, is_push, rerouted_command } =
             completion;
         self.operation = None;
-        state.release_publication(&self.replies);
+        state.release_publication(&mut self.replies);
         if state.arrival.monotonic > self.arrival.monotonic {
             self.arrival = state.arrival;
         }
@@ -642,7 +642,7 @@ impl Session {
             Some(operation) => operation.await.state,
             None => self.state.take().expect("no operation is running"),
         };
-        state.release_publication(&self.replies);
+        state.release_publication(&mut self.replies);
         state.release_registrations().await;
         self.worker.node.clients.unregister(self.client.id);
         self.worker.recycle_buffer(std::mem::take(&mut self.input));

@@ -79,11 +79,12 @@ impl SessionState {
 
     /// Call at the end of an operation, before its own reply joins `replies`.
     #[inline]
-    pub(super) fn release_publication(&mut self, replies: &ReplyQueue) {
+    pub(super) fn release_publication(&mut self, replies: &mut ReplyQueue) {
         let Some(publication) = self.publication.take() else { return };
         if replies.has_unknown_outcome || self.refusals.check_message().is_err() {
             return publication.decide(false);
         }
+        replies.await_publication(&publication);
         publication.decide_after(replies.list_pending_writes());
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::sync::{Arc, Weak};
 use std::task::Poll;
 
 use tercet_commands::CommandError;
@@ -14,6 +15,7 @@ use super::partial_pipeline::PARTIAL_PIPELINE_ERROR;
 use crate::client_memory::UNCHARGED_BYTES;
 use crate::clients::Client;
 use crate::commit_dependency::CommitDependency;
+use crate::pubsub::Publication;
 use crate::replication::CommitError;
 use crate::statistics::Total;
 use crate::worker::{MAX_POOLED_BUFFER_BYTES, Worker};
@@ -60,6 +62,8 @@ pub(super) struct ReplyQueue {
     /// False on the bulk loop, where a copy delays no other connection.
     pub may_defer_replies: bool,
     pub withheld_output: WithheldOutput,
+    /// Messages that a reply must not overtake, and the length of the unsent output before that reply.
+    awaited_publication: Option<(Weak<Publication>, usize)>,
     next_sequence_number: u64,
     /// Replies from this sequence number on wait only for a confirmation.
     commit_sequence_end: u64,
@@ -86,6 +90,7 @@ impl ReplyQueue {
             deferred: None,
             may_defer_replies: true,
             withheld_output: WithheldOutput::Nothing,
+            awaited_publication: None,
             next_sequence_number: 0,
             commit_sequence_end: 0,
             pending_read_count: 0,
@@ -136,6 +141,11 @@ impl ReplyQueue {
     pub fn take_buffer(mut self) -> Vec<u8> {
         assert!(self.sent_length == 0 && self.pending.is_empty() && self.deferred.is_none());
         std::mem::take(&mut self.buffer)
+    }
+
+    /// Holds the next reply until the messages of `publication` are published or dropped.
+    pub fn await_publication(&mut self, publication: &Arc<Publication>) {
+        self.awaited_publication = Some((Arc::downgrade(publication), self.get_unsent_length()));
     }
 
     /// Adds the reply of an operation.
@@ -223,6 +233,7 @@ impl ReplyQueue {
     /// Releases the replies whose records have committed, and registers `client`'s waker for the next.
     #[inline]
     pub fn release_replies(&mut self, client: &Client) {
+        self.awaited_publication.take_if(|(publication, _)| publication.strong_count() == 0);
         self.poll_commits(client);
         if self.is_buffer_sent() {
             self.consume_output(0);
@@ -343,12 +354,16 @@ impl ReplyQueue {
             WithheldOutput::LastByte => end.min(self.buffer.len().saturating_sub(1)),
             WithheldOutput::Everything => 0,
         };
+        let end = (self.awaited_publication.as_ref())
+            .map_or(end, |(_, length)| end.min(self.sent_length + length));
         &self.buffer[self.sent_length..end.max(self.sent_length)]
     }
 
     /// Whether the next send is expected to complete every reply, if none is withheld.
     pub fn is_output_complete(&self) -> bool {
-        self.pending.is_empty() && self.get_unsent_length() < MAX_COALESCED_BYTES
+        self.awaited_publication.is_none()
+            && self.pending.is_empty()
+            && self.get_unsent_length() < MAX_COALESCED_BYTES
     }
 
     /// Whether ready replies are waiting for the rest of their batch.
@@ -369,6 +384,9 @@ impl ReplyQueue {
     #[inline]
     pub fn consume_output(&mut self, length: usize) {
         self.sent_length += length;
+        if let Some((_, preceding_length)) = &mut self.awaited_publication {
+            *preceding_length -= length;
+        }
         if self.is_buffer_sent() {
             (self.sent_length, self.batch_offset) = (0, 0);
             self.worker.recycle_buffer(std::mem::take(&mut self.buffer));

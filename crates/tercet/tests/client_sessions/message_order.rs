@@ -178,3 +178,22 @@ fn refused_write_is_not_announced_on_a_shared_connection() {
         None => Ok(()),
     });
 }
+
+#[test]
+fn message_of_a_transaction_is_published_before_its_reply() {
+    // In this mode, the second PUBLISH takes no round trip.
+    let cluster = crate::support::configure_single_node().env("TERCET_READ_MODE", "lease").start();
+    let [mut subscriber, mut first, mut second] =
+        [(); 3].map(|()| Client::connect_to_first(&cluster));
+    subscriber.call("SUBSCRIBE channel");
+    for number in (0..2000).step_by(2) {
+        first.send(&format!("MULTI\nINCR k\nPUBLISH channel {number}\nEXEC"));
+        (0..4).for_each(|_| drop(first.receive()));
+        second.call(&format!("PUBLISH channel {}", number + 1));
+    }
+    second.wait_for_reply("PUBLISH channel end", "1");
+    let receive_number = || subscriber.receive().as_array()?[2].as_str()?.parse::<u32>().ok();
+    let numbers = Vec::from_iter(std::iter::from_fn(receive_number));
+    assert_eq!(numbers.windows(2).find(|pair| pair[0] > pair[1]), None);
+    assert!(!numbers.is_empty());
+}
