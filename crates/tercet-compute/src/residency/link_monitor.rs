@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tercet_cluster::{LOG_PROBE_VERSION, Topology};
 use tercet_log::message::{ReadClass, ReadOperation, ReadRequest, ReadResponse};
-use tercet_log::{NodeId, SlotRange};
+use tercet_log::{NodeId, QUORUM_SIZE, SlotRange};
 use tercet_net::Service;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
@@ -34,13 +34,14 @@ impl LinkMonitor {
         self.has_failed_read.notify_one();
     }
 
-    /// The slots whose replicas all fail the echo or are down.
+    /// The slots that lack the two replicas that a fetch needs, because they fail the echo or are down.
     pub fn find_unreadable_ranges(&self, topology: &Topology) -> Vec<SlotRange> {
         let nodes = self.unreadable_nodes.lock();
         let is_unusable = |node| nodes.contains(node) || topology.storage_nodes[node].is_down;
         let ranges = topology.slots.ranges().iter().filter(|(_, placement)| {
             placement.replicas.iter().any(|node| nodes.contains(node))
-                && placement.replicas.iter().all(is_unusable)
+                && placement.replicas.iter().filter(|node| !is_unusable(*node)).count()
+                    < QUORUM_SIZE
         });
         ranges.map(|&(range, _)| range).collect()
     }

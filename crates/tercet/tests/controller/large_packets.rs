@@ -195,6 +195,20 @@ fn compute_node_whose_reports_are_too_large_sends_brief_ones() {
 
 #[test]
 fn replaces_owner_that_cannot_fetch_evicted_values() {
+    verify_replacement_of_owner(|_, _| true, MAX_UNAVAILABILITY);
+}
+
+#[test]
+fn replaces_owner_that_can_fetch_from_only_one_replica() {
+    // A replica without the last appends would say so, and one answer would then suffice.
+    verify_replacement_of_owner(
+        |index, service| index > 0 && service != Service::Append,
+        DEFAULT_TIMEOUT,
+    );
+}
+
+/// `is_faulty` selects the owner's links by the index of the storage node.
+fn verify_replacement_of_owner(is_faulty: fn(usize, Service) -> bool, max_duration: Duration) {
     const KEY_COUNT: usize = 3000;
     let fault = Fault::default();
     let mut cluster = Cluster::builder().compute_nodes(2).env("TERCET_MAX_MEMORY", "8MiB").start();
@@ -210,10 +224,17 @@ fn replaces_owner_that_cannot_fetch_evicted_values() {
     let owner = cluster.find_owner("tag");
     let address = cluster.node(owner).address.clone();
     let mut connection = Connection::open(&address).unwrap();
-    _ = fault.selector.set(Box::new(move |caller, _| caller.address == address));
+    let targets = cluster.get_addresses(Role::Storage);
+    _ = fault.selector.set(Box::new(move |caller, target| {
+        caller.address == address
+            && targets
+                .iter()
+                .position(|next| next == target)
+                .is_some_and(|index| is_faulty(index, caller.service))
+    }));
     let start_time = Instant::now();
     let evicted_key = keys.iter().find(|key| connection.call(["GET", key]).as_error().is_some());
-    let timeout = MAX_UNAVAILABILITY.saturating_sub(start_time.elapsed());
+    let timeout = max_duration.saturating_sub(start_time.elapsed());
     wait_until("another node serves the evicted key", timeout, || {
         let reply = cluster.connect().try_call(["GET", evicted_key.unwrap()]);
         reply.is_ok_and(|reply| reply.as_str() == Some(&value))
