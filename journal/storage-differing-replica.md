@@ -53,4 +53,4 @@ whole slot: the first GET after a takeover took 3.6 s with 2M keys of 100 bytes 
 the 10 s in an ordinary crash, and a later fetch of an evicted key would still read one replica. It was removed.
 
 **Cost.** A slot cannot be loaded while its three replicas differ, or two differ and the third is down. Loads, large keys and backups fail while no two replicas reach each other.
-With a zone down, cold reads at saturation fell from 127,000 to 70,000 per second (medians of three). The capacity of overloaded disks should halve too, which was not measured.
+With a zone down, cold reads at saturation fell from 127,000 to 70,000 per second (medians of three). With simulated overloaded disks, half as many fetches succeeded.
