@@ -1,5 +1,7 @@
 //! Startup: the disk's identity, recovery of the engine, and verification against the controller.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tercet_cluster::{ClusterId, StorageRegistration, Topology};
 use tercet_engine::fs::{FileSystem, read_checked_file};
@@ -17,17 +19,19 @@ const IDENTITY_FILE_NAME: &str = "identity";
 const QUARANTINE_PREFIX: &str = "quarantined-";
 const MAX_READ_ATTEMPT_COUNT: usize = 5;
 
-/// Repeats `read` after I/O errors, so that a transient one does not condemn the disk.
+/// Repeats `read` until the I/O errors of one file last, so that transient ones do not condemn the disk.
 fn retry_read<T>(read: impl Fn() -> Result<T>) -> Result<T> {
-    for _ in 1..MAX_READ_ATTEMPT_COUNT {
-        match read() {
-            Err(error @ EngineError::Io { .. }) if error.is_unreadable() => {
-                tracing::warn!(%error, "repeating the recovery");
-            }
-            result => return result,
+    let mut error_counts = BTreeMap::<String, usize>::new();
+    loop {
+        let result = read();
+        let Err(error @ EngineError::Io { file_name, .. }) = &result else { return result };
+        let error_count = error_counts.entry(file_name.clone()).or_default();
+        *error_count += 1;
+        if !error.is_unreadable() || *error_count == MAX_READ_ATTEMPT_COUNT {
+            return result;
         }
+        tracing::warn!(%error, "repeating the recovery");
     }
-    read()
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -217,4 +221,24 @@ pub(super) fn remove_quarantined_files(fs: &impl FileSystem) -> std::io::Result<
         .iter()
         .filter(|name| name.starts_with(QUARANTINE_PREFIX))
         .try_for_each(|name| fs.remove(name))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn transient_read_errors_of_different_files_are_retried() {
+        let file_names =
+            std::cell::RefCell::new(vec!["manifest", "wal-2", "wal-3", "wal-2", "slots-4"]);
+        let read = || match file_names.borrow_mut().pop() {
+            Some(name) => Err(EngineError::Io {
+                operation: "read",
+                file_name: name.into(),
+                source: std::io::Error::other("injected"),
+            }),
+            None => Ok(()),
+        };
+        retry_read(read).unwrap();
+    }
 }
