@@ -40,13 +40,14 @@ time: `scan_does_not_wait_for_a_paused_peer`.
 | A reader needs only its first members | It reads their range again, to its end | `differing_first_fields_of_an_unloaded_large_hash_are_not_served` |
 
 The runbook's choice among three copies relied on the first exemption, and now needs `--accept-data-loss`. Its test, `operator_chooses_one_of_three_differing_replicas`, showed that the procedure never
-finished: a disputed slot counted as lagging, which postponed the replacement of the emptied node.
+finished: a disputed slot counted as lagging, which postponed the replacement of the emptied node. An independent review (model-run) then showed that node copying the log of the rejected replica,
+so that the two outvoted the chosen one. A disputed replica now gives a learner no records.
 
 **Second regression.** An independent review (model-run) cut one storage node from both peers. Each scan waited 2 s for them before it failed, so 60 large lists took 20 s to load. A node now skips peers that it knows to be
 silent, and they take 0.4 s: `isolated_node_refuses_scans_without_waiting_for_its_peers`.
 
 **Not fixed.** The only usable replica is served unconfirmed, since nothing can be compared with it. Refusing it would stop every takeover beside a witness, and every rebuild while a zone is down:
-`only_usable_replica_is_not_served_if_it_differs`. Log records are trusted on their owner's checksum. So if that is corrected too, as in these tests, a rebuild can copy the changed record and outvote the operator's choice.
+`only_usable_replica_is_not_served_if_it_differs`. Log records are trusted on their owner's checksum.
 
 **Failed attempt.** Each fence made the slot disputed until a peer's digest matched, without a rate limit. The changed value was then refused instead of served. But a digest reads the
 whole slot: the first GET after a takeover took 3.6 s with 2M keys of 100 bytes in the slot and 13.2 s with 8M, against 0.3 s (one run each, development build, busy machine). So every large slot would miss

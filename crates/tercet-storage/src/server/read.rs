@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tercet_cluster::CONFIRMED_READ_VERSION;
 use tercet_engine::Pacer;
 use tercet_engine::fs::count_slow_reads;
-use tercet_log::message::{ReadItem, ReadOperation, ReadRequest, ReadResponse};
+use tercet_log::message::{ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse};
 use tercet_net::clock::read_wall_clock_ms;
 use tercet_net::{Connection, Receiver, Sender, Service};
 use tokio::sync::{Semaphore, mpsc};
@@ -65,7 +65,7 @@ async fn receive_requests(
 ) -> io::Result<()> {
     let stream_permits = Arc::new(Semaphore::new(MAX_STREAM_COUNT));
     loop {
-        let request: ReadRequest = receiver.receive().await?;
+        let mut request: ReadRequest = receiver.receive().await?;
         if request.storage_node != server.node.id() {
             // The reader resolves the address again only for a new connection.
             return Err(io::Error::other("the request is for another storage node"));
@@ -83,6 +83,7 @@ async fn receive_requests(
             tokio::task::spawn_blocking(move || {
                 if service == Service::Copy {
                     wait_for_commits(&server, &request.operation);
+                    refuse_disputed_logs(&server, &mut request, &responses);
                 }
                 serve_stream(server, &request, responses);
                 drop(permit);
@@ -100,6 +101,33 @@ fn wait_for_commits(server: &Server, operation: &ReadOperation) {
         while server.node.lock_replica().is_commit_expected(target) && Instant::now() < deadline {
             std::thread::sleep(COMMIT_POLL_INTERVAL);
         }
+    }
+}
+
+/// A learner that copied a disputed slot would side with this node, against an operator's choice.
+/// Claims read uncommitted records too, and are not refused.
+fn refuse_disputed_logs(
+    server: &Server,
+    request: &mut ReadRequest,
+    responses: &mpsc::Sender<ReadResponse>,
+) {
+    let ReadOperation::ReadLog { starts, committed_only: true } = &mut request.operation else {
+        return;
+    };
+    let replica = server.node.lock_replica();
+    let disputed = starts.extract_if(.., |&mut (slot, _)| replica.is_disputed(slot));
+    let items = Vec::from_iter(
+        disputed.map(|(slot, _)| ReadItem::Failed { slot, error: ReadError::Unreadable }),
+    );
+    drop(replica);
+    if !items.is_empty() {
+        let request_id = request.request_id;
+        _ = responses.blocking_send(ReadResponse {
+            request_id,
+            items,
+            is_last: false,
+            is_disk_slow: false,
+        });
     }
 }
 

@@ -157,14 +157,21 @@ fn difference_is_not_served_while_a_zone_is_down() {
     kill_until_recorded(&mut cluster, nodes[2]);
     let assert_refusal = |cluster: &mut Cluster| {
         restart_compute_node(cluster);
-        let reply = cluster.connect().connect_to_owner("gold").unwrap().call(["GET", "gold"]);
-        assert!(reply.as_error().is_some(), "{reply:?}");
+        // The slot is served, so that only the read from storage can fail.
+        cluster.connect().call_until_success(["SET", "{gold}probe", "1"]);
+        let mut connection = cluster.connect().connect_to_owner("gold").unwrap();
+        for _ in 0..10 {
+            let reply = connection.call(["GET", "gold"]);
+            assert!(reply.as_error().is_some(), "{reply:?}");
+            std::thread::sleep(Duration::from_millis(100));
+        }
     };
     assert_refusal(&mut cluster);
     // Only one of the two replicas then knows of the difference.
     wait_for_metric(&cluster, nodes[1], "corrupt_slots", 1);
     cluster.restart(nodes[0]);
-    cluster.connect().call_until_success(["SET", "other", "1"]);
+    // This commit needs the restarted node to have caught up.
+    cluster.connect().call_until_success(["SET", "{gold}probe", "2"]);
     assert_refusal(&mut cluster);
 }
 
@@ -200,6 +207,8 @@ fn operator_chooses_one_of_three_differing_replicas() {
     cluster.restart(nodes[1]);
     wait_for_metric(&cluster, nodes[1], "member_slots", 16_384);
     wait_until_ready(&cluster, nodes[0]);
+    restart_compute_node(&mut cluster);
+    assert_eq!(cluster.connect().call_until_success(["GET", "gold"]), "1000-coins".into());
 }
 
 /// Runs each command with a last argument that is too long for a fetch. The key loads slowly.
