@@ -46,6 +46,9 @@ so that the two outvoted the chosen one. A disputed replica now gives a learner 
 **Second regression.** An independent review (model-run) cut one storage node from both peers. Each scan waited 2 s for them before it failed, so 60 large lists took 20 s to load. A node now skips peers that it knows to be
 silent, and they take 0.4 s: `isolated_node_refuses_scans_without_waiting_for_its_peers`.
 
+**Third regression.** With a zone down, one command's 256 concurrent fetches all queued at both disks. On that review's FUSE disks, 24 of 34 cold MGETs of 1,000 keys needed retries.
+With 128 at a time, none of 58 did. No test shows this, since it depends on the disk's speed.
+
 **Not fixed.** The only usable replica is served unconfirmed, since nothing can be compared with it. Refusing it would stop every takeover beside a witness, and every rebuild while a zone is down:
 `only_usable_replica_is_not_served_if_it_differs`. Log records are trusted on their owner's checksum.
 

@@ -24,8 +24,9 @@ use crate::residency::{FetchedMemory, KeyFetch, LARGE_KEY_BYTES};
 use crate::slot_store::SlotStore;
 use crate::slots::OwnedSlot;
 
-/// Of one command or transaction, and of the rest of its pipeline.
-const MAX_CONCURRENT_FETCHES: usize = 256;
+/// Of one command or transaction, and of the rest of its pipeline. While a zone is down, each of them
+/// queues at both other replicas, which refuse a long queue.
+const MAX_CONCURRENT_FETCHES: usize = 128;
 const MAX_PREFETCHED_BYTES: usize = 64 << 10;
 
 /// Calls `visit_missing` for what the command needs and `table` lacks. Returns whether the command
