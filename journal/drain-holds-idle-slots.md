@@ -7,4 +7,4 @@
 - **Rejected:** releasing the idle slots. Each released range becomes a claim with its own lease, and checking a grant takes time in the square of their number.
 - **Test:** `drain_does_not_delay_idle_slots_while_many_others_commit`.
 - **Cost:** if such writes continue, a move takes up to 8 s longer.
-- **Open:** the range is then held as before (`..._while_large_writes_continue`), and also for small records on slow disks. Holding only new large writes would have to happen before a request is routed, or it could not be forwarded afterwards.
+- **Open:** the range is then held as before (`..._while_large_writes_continue`), and also for small records on slow disks. Independent testing (model-run) measured a hold of 10.5 s, presumably because the 8 s count only from when a slot is unlocked, and a large record can wait for room under that lock. Holding only new large writes would have to happen before a request is routed, or it could not be forwarded afterwards.

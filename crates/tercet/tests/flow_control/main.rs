@@ -182,22 +182,17 @@ fn check_idle_slot_during_drain(round_count: usize) -> Result<(), String> {
         reader.call(["INFO", "commandstats"]).as_str().unwrap().contains(&expected)
     });
     cluster.run_command(&["drain", &address, "--no-wait"]);
-    let mut outcome = Ok(());
+    let mut max_delay = Duration::ZERO;
     wait_until("the idle slot has moved", DEFAULT_TIMEOUT, || {
-        let pending_count = writers.iter().filter(|writer| !writer.is_finished()).count();
         let start_time = Instant::now();
-        let (reply, delay) = (reader.call(["GET", "idle"]), start_time.elapsed());
-        let has_moved = reply.as_error().is_some_and(|error| error.starts_with("MOVED"));
-        // A slow machine can delay a read too, but not from before the commits until the move.
-        if has_moved && pending_count > WRITE_COUNT * 3 / 4 && delay >= Duration::from_secs(1) {
-            outcome = Err(format!("GET took {delay:?}"));
-        }
-        has_moved
+        let reply = reader.call(["GET", "idle"]);
+        max_delay = max_delay.max(start_time.elapsed());
+        reply.as_error().is_some_and(|error| error.starts_with("MOVED"))
     });
     for reply in writers.into_iter().map(|writer| writer.join().unwrap()) {
         assert_eq!(reply.as_error(), None);
     }
-    outcome
+    (max_delay < Duration::from_secs(1)).then_some(()).ok_or(format!("GET took {max_delay:?}"))
 }
 
 #[test]
