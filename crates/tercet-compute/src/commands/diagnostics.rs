@@ -26,7 +26,11 @@ impl ServerContext<'_> {
         if !expiry_time.is_zero() && expiry_time.abs_diff(time) > MIN_CLOCK_CORRECTION {
             time = expiry_time;
         }
-        let time = *self.execution.reported_time.get_or_insert(time);
+        let first_time = *self.execution.reported_time.get_or_insert(time);
+        // Redis updates its clock again once a script is busy, so a loop on TIME ends.
+        if time.abs_diff(first_time) < self.session.metadata.settings.busy_reply_threshold {
+            time = first_time;
+        }
         self.reply.write_array_header(2);
         self.reply.write_bulk_integer(time.as_secs());
         self.reply.write_bulk_integer(time.subsec_micros());

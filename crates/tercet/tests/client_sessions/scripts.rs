@@ -210,3 +210,14 @@ fn time_is_constant_within_a_transaction_or_script() {
     assert_eq!(*time, later_times.as_array().unwrap()[1]);
     assert_ne!(*time, script_times[0]);
 }
+
+#[test]
+fn time_advances_in_a_busy_script() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    client.assert_replies("CONFIG SET busy-reply-threshold 10", "+OK");
+    let script = "local first = redis.call('TIME') local deadline = os.clock() + 0.1 \
+        repeat until os.clock() > deadline \
+        return table.concat(redis.call('TIME'), '.') ~= table.concat(first, '.')";
+    assert_eq!(client.0.call(["EVAL", script, "0"]).as_integer(), Some(1));
+}
