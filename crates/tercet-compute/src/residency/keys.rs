@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::FutureExt;
 use futures_util::future::try_join_all;
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use tercet_data::{FetchTicket, KeyBuilder, LoadedKey, Residency, SlotTable, ValueType};
 use tercet_log::message::{ReadOperation, ReadTarget};
 use tercet_log::{HashRange, Slot};
@@ -30,6 +30,8 @@ const EXPECTED_LOAD_RATE: u64 = 100_000_000;
 const LOAD_TIMEOUT: Duration = Duration::from_secs(2);
 const OVERSIZED_LOAD_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_FETCHED_MEMBERS: usize = 1024;
+/// Of one oversized key. Storage refuses part of a larger burst, and no load would end those refusals.
+const MAX_CONCURRENT_MEMBER_FETCHES: usize = 8;
 /// Building a larger key would hold up the event loop.
 const MAX_INLINE_BUILD_BYTES: usize = 64 << 10;
 const SCRIPT_LOAD_TIMEOUT: Duration = Duration::from_secs(60);
@@ -371,7 +373,11 @@ impl ResidencyManager {
             .await;
             Ok((member, result.ok().flatten().ok_or(FetchError::Unavailable)?))
         };
-        let fragments: Fragments = try_join_all(members.iter().map(fetch_member)).await?;
+        let may_be_oversized = estimated_bytes.is_none_or(|bytes| self.is_oversized(bytes));
+        let max_count =
+            if may_be_oversized { MAX_CONCURRENT_MEMBER_FETCHES } else { members.len() };
+        let fetches = stream::iter(Vec::from_iter(members.iter().map(fetch_member)));
+        let fragments: Fragments = fetches.buffer_unordered(max_count).try_collect().await?;
         // A hash with field deadlines keeps no name, and a partial one has been searched.
         if let Some(bytes) = estimated_bytes.filter(|&bytes| self.is_oversized(bytes))
             && has_members.is_none()

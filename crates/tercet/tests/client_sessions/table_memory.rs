@@ -133,6 +133,30 @@ fn first_fetch_from_an_oversized_hash_is_evicted() {
 }
 
 #[test]
+fn many_fields_of_a_flushed_oversized_hash_are_not_refused() {
+    let cluster = configure_single_node().env("TERCET_MEMTABLE_SIZE", "2MiB").start();
+    let mut client = Client::connect_to_first(&cluster);
+    fill_key(&mut client, "{t}h", 20_000, "'HSET', key, n, value:rep(3)");
+    client.wait_for_reply("CONFIG SET maxmemory 10mb", "OK");
+    wait_until("the eviction", DEFAULT_TIMEOUT, || {
+        client.read_info_counter("used_memory_dataset") < MEGABYTE
+    });
+    let read_fields = |mut client: Client| {
+        client.0.set_timeout(DEFAULT_TIMEOUT);
+        for _ in 0..4 {
+            let fields = (0..1000).map(|_| format!(" {}", rand::random_range(1..=20_000)));
+            let command = format!("HMGET {{t}}h{}", String::from_iter(fields));
+            wait_until("the fetch", DEFAULT_TIMEOUT, || client.call(&command).as_array().is_some());
+        }
+    };
+    std::thread::scope(|scope| {
+        for client in [(); 4].map(|()| Client::connect_to_first(&cluster)) {
+            scope.spawn(move || read_fields(client));
+        }
+    });
+}
+
+#[test]
 fn fetched_fields_of_an_oversized_hash_are_evicted() {
     let (_cluster, mut client) = start_with_oversized_hash("2GB");
     client.wait_for_reply("HSET {t}h 1 changed", "0");
