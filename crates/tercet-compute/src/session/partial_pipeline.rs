@@ -1,8 +1,9 @@
 //! Keeps a client from repeating the executed writes of a partly refused pipeline.
 //!
-//! redis-rb 4 and node-redis 4 send a whole pipeline again after MOVED, and redis-rs after any
+//! node-redis 4 sends a whole pipeline again after MOVED, and redis-rs after any
 //! retryable error. So their requests that directly follow an executed write for their slot, and
-//! arrived with it, get an error that no client retries.
+//! arrived with it, get an error that no client retries. redis-rb 4 is only forwarded, since
+//! libraries that retry correctly look the same.
 
 use tercet_commands::{CommandSpec, Handler, ServerCommand};
 use tercet_log::Slot;
@@ -39,7 +40,6 @@ impl SessionState {
             let details = self.client.details.lock();
             match details.get_library() {
                 "redis-rs" => true,
-                "" => is_redirect && self.is_redis_rb,
                 _ => is_redirect && details.is_node_redis_4(),
             }
         }

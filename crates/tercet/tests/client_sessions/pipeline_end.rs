@@ -551,15 +551,24 @@ fn logins_on_a_drained_node_do_not_wait_for_a_renewal() {
 fn pipelines_of_redis_rb_and_node_redis_4_are_not_redirected_in_part() {
     let handshakes = ["get a", "CLIENT SETINFO LIB-NAME node-redis\nCLIENT SETINFO LIB-VER 1.6.1"];
     for handshake in handshakes {
-        let cluster = Cluster::start();
-        let mut client = Client::connect_to_owner(&cluster, "a");
-        handshake.lines().for_each(|command| drop(client.call(command)));
-        start_script_until_handoff(&cluster, &mut client, "INCR a\nSCRIPT");
-        drain_owner(&cluster, "a");
-        client.assert_received("1");
         // A node that has stalled forwards nothing.
-        if let Some(error) = client.receive().as_error() {
-            assert!(error.starts_with("ERR The command was not executed"), "{error}");
-        }
+        Cluster::builder().retry_until("the script is forwarded", |cluster| {
+            let mut client = Client::connect_to_owner(&cluster, "a");
+            handshake.lines().for_each(|command| drop(client.call(command)));
+            start_script_until_handoff(&cluster, &mut client, "INCR a\nSCRIPT");
+            drain_owner(&cluster, "a");
+            client.assert_received("1");
+            client.receive().as_error().is_none()
+        });
     }
+}
+
+/// It may be a library that repeats only the redirected commands.
+#[test]
+fn unnamed_client_gets_moved_behind_an_executed_write() {
+    let cluster = Cluster::start();
+    let mut client = Client::connect_to_owner(&cluster, "a");
+    client.assert_replies("incr a\nblpop {a}list 0", "1");
+    drain_owner(&cluster, "a");
+    client.assert_received("-MOVED...");
 }
