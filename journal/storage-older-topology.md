@@ -10,15 +10,25 @@ Found by independent testing (model-run). Half of all keys were lost, with intac
 
 **Cost.** Not measured.
 
-## With `--accept-data-loss` (open)
+## With `--accept-data-loss`
 
 Independent testing of the operator's tools (model-run) followed the procedure for two lost controller disks. The survivor had missed a scale-out, and 1,998 of 4,000 keys were lost.
 
 **Cause.** The error advised the flag, which disabled the check. The new replicas deleted their slots, and the former ones served them as empty.
 
-**Partial fix.** A node that would delete such a slot refuses even with the flag, and its error no longer advises it. The manual now says to restore a backup.
+**First attempt.** A node that would delete such a slot refuses even with the flag, and its error no longer advises it.
 
-**Not fixed.** The keys stay unreachable, since no command makes the controllers adopt a node's slots. Former replicas that are given the flag still serve the slot as empty.
-Once its epoch has passed the one on the new replica's disk, that node starts and deletes the slot.
+The keys stayed unreachable, and former replicas with the flag still served the slot as empty. Once its epoch had passed the one on the new replica's disk, that node deleted the slot.
 
-**Test.** `keys_survive_a_topology_from_before_their_replicas_moved` requires the refusal, and may fail for the keys.
+**Fix.** `tercet recover-replicas`, or the first node that finds a lost epoch, stores a key in the topology. While it exists, starting storage nodes
+store a list of their slots and wait. The command gives each slot the copy with the highest promise in each zone. Only members promise, and each replica change
+has a new epoch, so that is the zone's last member, and every committed record is again on two replicas. A zone without a copy gets an empty replica. The nodes therefore
+discard their marks, as in a reboot, and the first claim needs all three. The epoch counter skips 65,536 values, for epochs that no listed disk has seen.
+
+**Rejected.** Choosing without an operator. The controllers cannot know how many nodes they have forgotten, and a former replica that was down still has an old copy.
+
+**Limits.** The Raft command needs cluster version 5. An operator who skips the command and starts the compute nodes first can still hide the loss behind new epochs.
+
+**Tests.** `keys_survive_a_topology_from_before_their_replicas_moved`, `recovers_replicas_without_one_storage_node`, `selects_last_member_of_each_zone_once_two_zones_have_each_slot`.
+
+**Cost.** One Raft command and one subcommand. Nothing in normal operation.

@@ -89,6 +89,13 @@ pub enum ClientCommand {
     },
     /// Has no effect on a higher version.
     RaiseClusterVersion(ClusterVersion),
+    /// Ends the recovery whose [`crate::REPLICA_RECOVERY_KEY`] has `revision`. Each slot gets its
+    /// replica set and an epoch above `last_epoch`. Since cluster version 5.
+    RecoverReplicas {
+        revision: u64,
+        last_epoch: Epoch,
+        ranges: Vec<(SlotRange, ReplicaSet)>,
+    },
 }
 
 /// When a compute node last owned each slot, kept for its next process. It is no part of the

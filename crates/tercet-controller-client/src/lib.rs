@@ -13,7 +13,7 @@ use bytes::Bytes;
 use tercet_cluster::message::{Request, Response};
 use tercet_cluster::{
     ClientCommand, ClusterStatus, CommandOutput, CommandResult, ComputeRegistration, ComputeReport,
-    ControllerError, StorageRegistration, StorageReport, Topology,
+    ControllerError, REPLICA_RECOVERY_KEY, StorageRegistration, StorageReport, Topology,
 };
 use tercet_log::{DiskMark, NodeId};
 use tercet_net::Network;
@@ -145,6 +145,14 @@ impl ControllerClient {
         let revision = rand::random();
         let command = ClientCommand::SwapMetadata { key, expected_revision, revision, value };
         self.execute_command(command).await.map(drop)
+    }
+
+    /// Makes starting storage nodes wait for [`ClientCommand::RecoverReplicas`], unless they do already.
+    pub async fn start_replica_recovery(&self) -> Result<(), ControllerError> {
+        match self.swap_metadata(REPLICA_RECOVERY_KEY.to_owned(), None, Some(Bytes::new())).await {
+            Err(ControllerError::RevisionMismatch) => Ok(()),
+            result => result,
+        }
     }
 
     pub async fn get_status(&self) -> ClusterStatus {

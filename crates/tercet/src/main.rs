@@ -60,6 +60,8 @@ enum Command {
     FinalizeUpgrade(admin::ConnectionArgs),
     /// Replace a controller by one at another address
     ReplaceController(admin::ReplaceControllerArgs),
+    /// Rebuild the replica sets from the storage nodes, after two controllers' disks were lost
+    RecoverReplicas(admin::RecoverReplicasArgs),
     /// Copy data from RDB files, or from a live Redis or Valkey cluster
     Import(tercet_import::ImportArgs),
     /// Copy data to an RDB file, or to a live Redis or Valkey cluster
@@ -110,6 +112,7 @@ fn run_command() -> anyhow::Result<()> {
         Command::ResumeMoves(arguments) => admin::run_set_moves_frozen(arguments, false),
         Command::FinalizeUpgrade(arguments) => admin::run_finalize_upgrade(arguments),
         Command::ReplaceController(arguments) => admin::run_replace_controller(arguments),
+        Command::RecoverReplicas(arguments) => admin::run_recover_replicas(arguments),
         Command::Import(arguments) => tercet_import::run_import(arguments),
         Command::Export(arguments) => tercet_export::run_export(arguments),
         Command::Backup(arguments) => tercet_backup::run_backup(arguments),

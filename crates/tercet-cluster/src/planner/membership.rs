@@ -133,7 +133,8 @@ impl MembershipPlanner {
             }
         }
         self.down_nodes.finish_round(now);
-        if removable.is_empty() {
+        // A storage node that awaits a recovery is down, and its slots are not known yet.
+        if removable.is_empty() || topology.is_recovering_replicas() {
             return;
         }
         for node in topology.slots.ranges().iter().flat_map(|(_, placement)| placement.iter_nodes())

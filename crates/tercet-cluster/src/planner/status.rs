@@ -63,6 +63,11 @@ impl Planner {
         {
             status.problems.push(format!("The cluster has not assigned its slots yet: {reason}."));
         }
+        if topology.is_recovering_replicas() {
+            let problem = "The controllers have lost changes. Starting storage nodes wait for \
+                           `tercet recover-replicas`.";
+            status.problems.push(problem.to_owned());
+        }
         let disconnected_nodes = topology.compute_nodes.iter().filter(|&(&id, _)| {
             let health = liveness.get_compute_health(id);
             health.is_renewing() && !health.is_connected

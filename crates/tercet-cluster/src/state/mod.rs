@@ -17,7 +17,8 @@ use self::slot_editor::{EpochAllocator, SlotEditor};
 use crate::{
     CLUSTER_VERSION_KEY, ClientCommand, ClusterId, Command, CommandOutput, CommandResult,
     ControllerError, Handoff, HandoffPhase, LeaderCommand, MAX_METADATA_BYTES, MetadataEntry,
-    Placement, ReplicaChange, ReplicaSet, SlotMap, StoredSlotHistory, Topology, push_range,
+    Placement, REPLICA_RECOVERY_KEY, ReplicaChange, ReplicaSet, SlotMap, StoredSlotHistory,
+    Topology, push_range,
 };
 
 /// Everything that the controllers replicate. Equal command sequences give equal states.
@@ -176,6 +177,9 @@ impl Batch<'_> {
                 let entry = MetadataEntry { revision: version.into(), value: vec![version].into() };
                 self.topology.metadata.insert(CLUSTER_VERSION_KEY.to_owned(), Arc::new(entry));
             }
+            ClientCommand::RecoverReplicas { revision, last_epoch, ranges } => {
+                self.recover_replicas(revision, last_epoch, ranges)?;
+            }
         }
         Ok(CommandOutput::Applied)
     }
@@ -312,6 +316,31 @@ impl Batch<'_> {
             self.topology.slots = Arc::new(slots);
             self.slots = SlotEditor::new(self.topology.slots.clone());
         }
+    }
+
+    fn recover_replicas(
+        &mut self,
+        revision: u64,
+        last_epoch: Epoch,
+        ranges: Vec<(SlotRange, ReplicaSet)>,
+    ) -> Result<(), ControllerError> {
+        let Topology { metadata, storage_nodes, .. } = &mut self.topology;
+        if metadata.get(REPLICA_RECOVERY_KEY).is_none_or(|entry| entry.revision != revision) {
+            return Ok(());
+        }
+        let mut nodes = ranges.iter().flat_map(|&(_, replicas)| replicas);
+        if let Some(node) = nodes.find(|node| !storage_nodes.contains_key(node)) {
+            return Err(ControllerError::UnknownNode(node));
+        }
+        metadata.retain(|key, _| !key.starts_with(REPLICA_RECOVERY_KEY));
+        self.epochs = EpochAllocator::new(self.epochs.last_epoch.max(last_epoch));
+        for (range, replicas) in ranges {
+            for placement in self.slots.iter_mut(range) {
+                (placement.replicas, placement.replica_change) = (replicas, None);
+                self.epochs.renew_epoch(placement);
+            }
+        }
+        Ok(())
     }
 
     fn swap_metadata(

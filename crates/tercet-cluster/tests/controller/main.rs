@@ -8,6 +8,7 @@ mod mock_cluster;
 mod overload;
 mod registration;
 mod replica_change;
+mod replica_recovery;
 mod returns;
 mod slot_history;
 mod state_machine;

@@ -1,5 +1,6 @@
 //! The administrative commands that call the controller.
 
+mod replica_recovery;
 mod status_text;
 
 use std::io::Write;
@@ -13,6 +14,8 @@ use tercet_log::NodeId;
 use tercet_net::{Network, NetworkConfig, parse_address};
 use tercet_wire::ClusterVersion;
 use tokio::time::{sleep, timeout};
+
+pub use self::replica_recovery::{RecoverReplicasArgs, run_recover_replicas};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(30);

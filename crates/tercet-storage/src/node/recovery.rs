@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tercet_cluster::{ClusterId, StorageRegistration, Topology};
+use tercet_cluster::{
+    ClusterId, DiskInventory, REPLICA_RECOVERY_VERSION, StorageRegistration, Topology,
+};
 use tercet_engine::fs::{FileSystem, read_checked_file};
 use tercet_engine::{Engine, EngineError, LogWriter, Result, is_engine_file};
 use tercet_log::durable::LogState;
 use tercet_log::replica::BootHistory;
-use tercet_log::{DiskMark, Incarnation, NodeId};
+use tercet_log::{DiskMark, Epoch, Incarnation, NodeId, SlotRange};
 
 use super::NodeOptions;
 use super::spare_file::write_with_spare_space;
@@ -131,8 +133,14 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
             }
             let description = format!(
                 "the controllers have lost changes: slot {slot} has epoch {promised_epoch} on this \
-                 disk, but {epoch} in their topology; start the controller that has the newest disk"
+                 disk, but {epoch} in their topology"
             );
+            anyhow::ensure!(
+                topology.get_cluster_version() < REPLICA_RECOVERY_VERSION,
+                "{description}"
+            );
+            let description =
+                format!("{description}; start the controller that has the newest disk");
             anyhow::ensure!(
                 last_lsn == 0 || placement.is_some_and(|placement| placement.is_hosted_by(id)),
                 "{description}. They do not know that the slot has moved here, and its former \
@@ -143,6 +151,24 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
             }
         }
         result
+    }
+
+    pub fn build_inventory(&self) -> DiskInventory {
+        let (mut max_epoch, mut slots) = (Epoch::default(), Vec::new());
+        for slot in self.options.slot_ranges.iter().flat_map(|range| range.iter()) {
+            let log = self.engine.get_log_state(slot);
+            max_epoch = max_epoch.max(log.promised_epoch).max(log.history.last_epoch());
+            if log.last_lsn > 0 {
+                slots.push((slot, log.promised_epoch));
+            }
+        }
+        DiskInventory { max_epoch, ranges: SlotRange::coalesce(slots) }
+    }
+
+    /// Makes each slot's next claim need all three replicas. A recovery can make this node a replica
+    /// in place of an absent one, whose records it lacks.
+    pub fn require_all_replicas(&mut self) {
+        self.marks.clear_mark();
     }
 
     /// `incarnation` is random for each call.

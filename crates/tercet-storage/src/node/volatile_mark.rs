@@ -57,6 +57,15 @@ impl MarkRecorder {
         self.is_disk_current.store(true, Ordering::Relaxed);
     }
 
+    /// Discards the evidence, as a reboot does.
+    pub fn clear_mark(&mut self) {
+        (self.has_matching_mark, self.is_disk_current) = (false, false.into());
+        if let Some(store) = &self.store {
+            let mark = VolatileMark { disk: DiskMark::default(), witness_position: 0 };
+            store.save_mark(self.disk_uuid, mark);
+        }
+    }
+
     pub fn record_mark(&self, mark: VolatileMark) {
         if let Some(store) = self.store.as_ref().filter(|_| self.is_disk_current()) {
             store.save_mark(self.disk_uuid, mark);

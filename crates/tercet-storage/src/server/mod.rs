@@ -23,6 +23,7 @@ mod metrics;
 mod peer_reader;
 mod read;
 mod readiness;
+mod replica_recovery;
 mod scrub;
 mod silent_owners;
 mod throttle;
@@ -128,8 +129,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     let (id, registration) = register_disk(&mut disk, &config, &controller)
         .await
         .context("cannot register with the controllers")?;
-    let topology = controller.get_topology();
-    disk.check_topology(id, &topology)?;
+    let topology = replica_recovery::wait_for_valid_topology(&mut disk, id, &controller).await?;
     metrics.io_errors.inc_by(disk.has_found_damage.into());
     let (node, writer) = StorageNode::start(disk, id, &topology, read_clock());
 

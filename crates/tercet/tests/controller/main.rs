@@ -7,6 +7,7 @@ mod large_packets;
 mod late_requests;
 mod misconfiguration;
 mod recovery;
+mod replica_recovery;
 mod scale;
 mod scale_out;
 mod status;

@@ -12,7 +12,7 @@ use crate::support::{
     wait_until_healthy,
 };
 
-fn get_database_path(cluster: &Cluster, controller: NodeIndex) -> PathBuf {
+pub fn get_database_path(cluster: &Cluster, controller: NodeIndex) -> PathBuf {
     cluster.node(controller).data_dir.as_ref().unwrap().join("controller.redb")
 }
 
@@ -281,44 +281,4 @@ fn recovers_from_loss_of_two_disks_with_copies_of_third() {
     }
     controllers.into_iter().for_each(|controller| cluster.restart(controller));
     assert_drain_is_recorded(&cluster);
-}
-
-#[test]
-fn keys_survive_a_topology_from_before_their_replicas_moved() {
-    let mut cluster = Cluster::builder().compute_nodes(1).start();
-    let keys = Vec::from_iter((0..40).map(|index| format!("key:{index}")));
-    let mut client = cluster.connect();
-    keys.iter().for_each(|key| _ = client.call_until_success(["SET", key, "1"]));
-    let (controllers, old_nodes) = (find_controllers(&cluster), cluster.find_nodes(Role::Storage));
-    wait_until_healthy(&cluster);
-    // The leader has every committed change.
-    cluster.kill(controllers[0]);
-    let old_contents = fs::read(get_database_path(&cluster, controllers[0])).unwrap();
-    let new_nodes = ["a", "b", "c"].map(|zone| cluster.add_node(Role::Storage, zone));
-    wait_for_status(&cluster, "half of the slots have moved", |status| {
-        status.is_serving
-            && status.slot_counts.in_replica_change == 0
-            && status.storage_nodes.iter().filter(|node| node.slot_count == 8192).count() == 6
-    });
-    let other_nodes = (0..cluster.nodes().len()).filter(|&node| node != controllers[0]);
-    cluster.kill_nodes(&Vec::from_iter(other_nodes));
-    for controller in controllers {
-        fs::write(get_database_path(&cluster, controller), &old_contents).unwrap();
-        cluster.restart(controller);
-    }
-    for &node in new_nodes.iter().chain(&old_nodes) {
-        cluster.node_mut(node).argv.push("--accept-data-loss".to_owned());
-    }
-    cluster.restart(new_nodes[2]);
-    wait_until("the node refuses to delete its slots", DEFAULT_TIMEOUT, || {
-        cluster.read_log(new_nodes[2]).contains("the slot has moved here")
-    });
-
-    old_nodes.iter().for_each(|&node| cluster.restart(node));
-    cluster.restart(cluster.find_nodes(Role::Compute)[0]);
-    let is_missing = |key: &&String| client.call_until_success(["EXISTS", key]) == 0.into();
-    tercet_testkit::allow_known_failure(match keys.iter().filter(is_missing).count() {
-        0 => Ok(()),
-        key_count => Err(format!("{key_count} keys are missing")),
-    });
 }

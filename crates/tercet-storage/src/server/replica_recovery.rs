@@ -1,0 +1,46 @@
+//! A starting node's part in the recovery of replica sets that the controllers have lost.
+
+use std::sync::Arc;
+
+use tercet_cluster::{ControllerError, REPLICA_RECOVERY_VERSION, Topology};
+use tercet_controller_client::ControllerClient;
+use tercet_engine::fs::LocalFileSystem;
+use tercet_log::NodeId;
+
+use crate::node::RecoveredDisk;
+
+/// Returns the first topology that the registered node `id` may follow.
+pub(super) async fn wait_for_valid_topology(
+    disk: &mut RecoveredDisk<LocalFileSystem>,
+    id: NodeId,
+    controller: &ControllerClient,
+) -> anyhow::Result<Arc<Topology>> {
+    let mut topologies = controller.watch_topology();
+    loop {
+        let topology = topologies.borrow_and_update().clone();
+        let Some(key) = topology.format_inventory_key(id) else {
+            match disk.check_topology(id, &topology) {
+                Err(error) if topology.get_cluster_version() >= REPLICA_RECOVERY_VERSION => {
+                    tracing::error!("{error}");
+                    // Otherwise new epochs would hide the loss from the next start.
+                    controller.start_replica_recovery().await?;
+                    continue;
+                }
+                result => return result.map(|()| topology),
+            }
+        };
+        disk.require_all_replicas();
+        let inventory = disk.build_inventory().encode();
+        let entry = topology.metadata.get(&key);
+        if entry.is_some_and(|entry| entry.value == inventory) {
+            tracing::warn!("waiting for `tercet recover-replicas`; see docs/controller.md");
+            topologies.wait_for(|topology| !topology.metadata.contains_key(&key)).await?;
+            continue;
+        }
+        let revision = entry.map(|entry| entry.revision);
+        match controller.swap_metadata(key, revision, Some(inventory)).await {
+            Ok(()) | Err(ControllerError::RevisionMismatch) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+}

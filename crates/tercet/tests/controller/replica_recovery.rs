@@ -1,0 +1,106 @@
+//! The loss of two controllers' disks, after the third has missed a move of all replicas of some slots.
+
+use std::fs;
+
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_for_value, wait_until};
+
+use crate::recovery::get_database_path;
+use crate::support::{find_controllers, run_failing_command, wait_for_status, wait_until_healthy};
+
+const KEY_COUNT: usize = 40;
+
+/// Increments each key, which must then have the value `expected`.
+#[track_caller]
+fn increment_keys(cluster: &Cluster, expected: i64) {
+    let mut client = cluster.connect();
+    for key in (0..KEY_COUNT).map(|index| format!("key:{index}")) {
+        let value = client.call_until_success(["GET", &key]);
+        assert_eq!(value.as_str().map_or(0, |text| text.parse().unwrap()), expected - 1, "{key}");
+        client.call_until_success(["SET", &key, &expected.to_string()]);
+    }
+}
+
+/// Returns a cluster in which only the controllers run, its first storage nodes and the added ones.
+fn lose_scale_out() -> (Cluster, Vec<NodeIndex>, [NodeIndex; 3]) {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    increment_keys(&cluster, 1);
+    let (controllers, old_nodes) = (find_controllers(&cluster), cluster.find_nodes(Role::Storage));
+    // The leader has every committed change.
+    cluster.kill(controllers[0]);
+    let old_contents = fs::read(get_database_path(&cluster, controllers[0])).unwrap();
+    let new_nodes = ["a", "b", "c"].map(|zone| cluster.add_node(Role::Storage, zone));
+    wait_for_status(&cluster, "half of the slots have moved", |status| {
+        status.is_serving
+            && status.slot_counts.in_replica_change == 0
+            && status.storage_nodes.iter().filter(|node| node.slot_count == 8192).count() == 6
+    });
+    increment_keys(&cluster, 2);
+    let other_nodes = (0..cluster.nodes().len()).filter(|&node| node != controllers[0]);
+    cluster.kill_nodes(&Vec::from_iter(other_nodes));
+    for controller in controllers {
+        fs::write(get_database_path(&cluster, controller), &old_contents).unwrap();
+        cluster.restart(controller);
+    }
+    (cluster, old_nodes, new_nodes)
+}
+
+fn wait_until_recovering(cluster: &Cluster) {
+    wait_for_status(cluster, "the recovery has started", |status| {
+        status.problems.iter().any(|problem| problem.contains("recover-replicas"))
+    });
+}
+
+#[test]
+fn keys_survive_a_topology_from_before_their_replicas_moved() {
+    let (mut cluster, old_nodes, new_nodes) = lose_scale_out();
+    for &node in new_nodes.iter().chain(&old_nodes) {
+        cluster.node_mut(node).argv.push("--accept-data-loss".to_owned());
+    }
+    cluster.restart(new_nodes[2]);
+    wait_until("the node refuses to delete its slots", DEFAULT_TIMEOUT, || {
+        cluster.read_log(new_nodes[2]).contains("the controllers have lost changes")
+    });
+    old_nodes.iter().for_each(|&node| cluster.restart(node));
+    cluster.restart(cluster.find_nodes(Role::Compute)[0]);
+    wait_until("the former replicas wait", DEFAULT_TIMEOUT, || {
+        old_nodes.iter().all(|&node| cluster.read_log(node).contains("recover-replicas"))
+    });
+
+    new_nodes[..2].iter().for_each(|&node| cluster.restart(node));
+    cluster.run_command(&[
+        "recover-replicas",
+        "--storage-node-count=6",
+        "--controller-timeout=60s",
+    ]);
+    increment_keys(&cluster, 3);
+    wait_until_healthy(&cluster);
+}
+
+#[test]
+fn recovers_replicas_without_one_storage_node() {
+    let (mut cluster, old_nodes, new_nodes) = lose_scale_out();
+    let arguments = ["recover-replicas", "--storage-node-count=5", "--controller-timeout=60s"];
+    let mut command = cluster.build_command(&arguments).spawn().unwrap();
+    wait_until_recovering(&cluster);
+    old_nodes.iter().chain(&new_nodes[1..]).for_each(|&node| cluster.restart(node));
+    let exit_status =
+        wait_for_value("the command exits", DEFAULT_TIMEOUT, || command.try_wait().unwrap());
+    assert!(exit_status.success());
+    cluster.restart(cluster.find_nodes(Role::Compute)[0]);
+    increment_keys(&cluster, 3);
+    wait_until_healthy(&cluster);
+
+    cluster.kill_nodes(&[old_nodes[1], new_nodes[1]]);
+    cluster.restart(cluster.find_nodes(Role::Compute)[0]);
+    increment_keys(&cluster, 4);
+}
+
+#[test]
+fn recovery_is_refused_in_a_running_cluster() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    wait_until_healthy(&cluster);
+    let arguments = ["recover-replicas", "--storage-node-count=3", "--controller-timeout=60s"];
+    let error = run_failing_command(&cluster, &arguments);
+    assert!(error.contains("stop all compute and storage nodes"), "{error}");
+    wait_until_healthy(&cluster);
+}
