@@ -72,6 +72,7 @@ impl StorageNode {
 pub const LOG_PROBE_VERSION: ClusterVersion = ClusterVersion(5);
 /// From this version on, a second replica confirms what is read from storage.
 pub const CONFIRMED_READ_VERSION: ClusterVersion = ClusterVersion(5);
+const RESERVED_EPOCH_COUNT: u32 = 15;
 
 /// Keys of the replicated map with this prefix describe the cluster itself, and are not backed up.
 pub const CLUSTER_KEY_PREFIX: &str = "cluster/";
@@ -114,6 +115,12 @@ impl Topology {
         entry
             .and_then(|entry| entry.value.first())
             .map_or(ClusterVersion::FIRST, |&byte| ClusterVersion(byte))
+    }
+
+    /// How many epochs each later assignment skips. No other process gets that many epochs after a
+    /// slot's assigned one, so its owner may claim them without a controller.
+    pub fn get_reserved_epoch_count(&self) -> u32 {
+        if self.get_cluster_version() >= ClusterVersion(5) { RESERVED_EPOCH_COUNT } else { 0 }
     }
 
     /// A process of the storage node with a lower boot count has been replaced, possibly by one on a

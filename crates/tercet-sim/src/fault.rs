@@ -37,6 +37,9 @@ pub enum Fault {
     /// All connections fail at once.
     Disconnection,
     WallClockJump,
+    /// A compute process ends its epochs, as after a pause that stopped its clocks, and claims
+    /// reserved ones.
+    Withdrawal,
     DiskStall,
     /// The process dies within one of its next disk operations.
     KillDuringDiskOperation,
@@ -240,6 +243,11 @@ impl Simulation {
             }
             Fault::WallClockJump => {
                 context.hosts[host].wall_clock_offset_ms = context.random.random_range(0..60_000)
+            }
+            Fault::Withdrawal => {
+                if let Some(process) = self.compute_processes.get_mut(&host) {
+                    process.withdraw_epochs(context, &self.config);
+                }
             }
             Fault::FalseSuspicion | Fault::Drain => self.execute_admin_command(host, fault),
             _ => self.inject_disk_fault(host, fault, duration),

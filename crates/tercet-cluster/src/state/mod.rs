@@ -68,7 +68,10 @@ impl ClusterState {
         let mut batch = Batch {
             topology: Topology::clone(&self.topology),
             slots: SlotEditor::new(self.topology.slots.clone()),
-            epochs: EpochAllocator::new(self.registry.last_epoch),
+            epochs: EpochAllocator::new(
+                self.registry.last_epoch,
+                self.topology.get_reserved_epoch_count(),
+            ),
             registry: &mut self.registry,
             slot_histories: &mut self.slot_histories,
         };
@@ -176,6 +179,7 @@ impl Batch<'_> {
                 let version = version.max(self.topology.get_cluster_version()).0;
                 let entry = MetadataEntry { revision: version.into(), value: vec![version].into() };
                 self.topology.metadata.insert(CLUSTER_VERSION_KEY.to_owned(), Arc::new(entry));
+                self.epochs.reserved_count = self.topology.get_reserved_epoch_count();
             }
             ClientCommand::RecoverReplicas { revision, last_epoch, ranges } => {
                 self.recover_replicas(revision, last_epoch, ranges)?;
@@ -333,7 +337,8 @@ impl Batch<'_> {
             return Err(ControllerError::UnknownNode(node));
         }
         metadata.retain(|key, _| !key.starts_with(REPLICA_RECOVERY_KEY));
-        self.epochs = EpochAllocator::new(self.epochs.last_epoch.max(last_epoch));
+        self.epochs =
+            EpochAllocator::new(self.epochs.last_epoch.max(last_epoch), self.epochs.reserved_count);
         for (range, replicas) in ranges {
             for placement in self.slots.iter_mut(range) {
                 (placement.replicas, placement.replica_change) = (replicas, None);

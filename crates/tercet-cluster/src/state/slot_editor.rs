@@ -58,13 +58,15 @@ impl SlotEditor {
 /// merge; otherwise every boundary that a takeover creates would remain.
 pub struct EpochAllocator {
     pub last_epoch: Epoch,
+    /// See [`crate::Topology::get_reserved_epoch_count`].
+    pub reserved_count: u32,
     /// The process that got `last_epoch`, if it did so in this batch.
     last_process: Option<(NodeId, Incarnation)>,
 }
 
 impl EpochAllocator {
-    pub fn new(last_epoch: Epoch) -> Self {
-        Self { last_epoch, last_process: None }
+    pub fn new(last_epoch: Epoch, reserved_count: u32) -> Self {
+        Self { last_epoch, reserved_count, last_process: None }
     }
 
     /// The owner's epoch is greater than `previous_epoch`.
@@ -76,8 +78,8 @@ impl EpochAllocator {
     ) -> Owner {
         let process = Some((node, incarnation));
         if self.last_process != process || self.last_epoch == previous_epoch {
-            self.last_epoch.0 =
-                self.last_epoch.0.checked_add(1).expect("the epoch counter overflowed");
+            let epoch = self.last_epoch.0.checked_add(self.reserved_count + 1);
+            self.last_epoch.0 = epoch.expect("the epoch counter overflowed");
             self.last_process = process;
         }
         Owner { node, incarnation, epoch: self.last_epoch }

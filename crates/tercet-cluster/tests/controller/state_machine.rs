@@ -134,3 +134,17 @@ fn bootstrap_refuses_zones_that_differ_only_in_case() {
     cluster.assert_no_slot_moves(SECOND);
     assert!(cluster.get_status().problems[0].contains("zone A differs from another only in case"));
 }
+
+#[test]
+fn skips_reserved_epochs_from_the_command_that_raises_the_version() {
+    let mut cluster = MockCluster::start(1, 3);
+    for (version, expected_step) in [(4, 1), (5, 16), (5, 16)] {
+        let epoch = cluster.get_placement(0).assigned_owner.epoch;
+        let commands = [
+            ClientCommand::RaiseClusterVersion(tercet_wire::ClusterVersion(version)),
+            ClientCommand::RequestEpoch(vec![(SlotRange::ALL, epoch)]),
+        ];
+        cluster.apply_commands(commands.map(Command::Client).into());
+        assert_eq!(cluster.get_placement(0).assigned_owner.epoch.0, epoch.0 + expected_step);
+    }
+}

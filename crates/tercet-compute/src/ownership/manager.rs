@@ -10,7 +10,7 @@ use tercet_cluster::Topology;
 use tercet_controller_client::ControllerClient;
 use tercet_data::SlotTable;
 use tercet_log::message::NoticeKind;
-use tercet_log::{LogPosition, Slot, SlotRange};
+use tercet_log::{Epoch, LogPosition, Slot, SlotRange};
 use tercet_residency::{Actions, Lifecycle, Outcome, TableOperation};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -26,6 +26,8 @@ use crate::residency::{KeyDemand, ResidencyManager};
 use crate::slot_store::SlotStore;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+/// How long the controllers have to replace a withdrawn epoch, before the node claims a reserved one.
+const EPOCH_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 enum OperationResult {
     Done,
@@ -41,6 +43,7 @@ enum TaskResult {
     Drained(Drain, Vec<Arc<SlotLog>>),
     /// The last record of an abandoned table has committed, or its slot is fenced.
     Settled(Arc<SlotLog>, Result<(), CommitError>),
+    EpochRequestTimedOut(SlotRange, Epoch),
 }
 
 pub(super) struct Manager {
@@ -187,6 +190,10 @@ impl Manager {
                 }
             }
             ClaimEvent::Fenced { slot, epoch } => self.lifecycle.handle_fenced(slot, epoch),
+            ClaimEvent::Withdrawn { slots, epoch } => {
+                let result = TaskResult::EpochRequestTimedOut(slots, epoch);
+                self.tasks.spawn(sleep(EPOCH_REQUEST_TIMEOUT).map(|()| result));
+            }
             ClaimEvent::Notice(notice) => {
                 tracing::debug!(?notice, "received a handoff notice");
                 if notice.kind == NoticeKind::Serving {
@@ -214,6 +221,9 @@ impl Manager {
             }
             TaskResult::Settled(log, Err(_)) => {
                 self.lifecycle.handle_fenced(log.slot(), log.epoch())
+            }
+            TaskResult::EpochRequestTimedOut(slots, epoch) => {
+                slots.iter().for_each(|slot| self.lifecycle.claim_reserved_epoch(slot, epoch));
             }
         }
     }

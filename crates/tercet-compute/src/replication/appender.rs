@@ -220,6 +220,7 @@ impl Appender {
                     state.writer.withdraw_tail(slot, epoch);
                     state.publish_status(slot, epoch, SlotStatus::Fenced, wakers);
                 }
+                _ = state.claim_events.send(ClaimEvent::Withdrawn { slots: range, epoch });
             });
         }
     }

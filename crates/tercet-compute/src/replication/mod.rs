@@ -72,6 +72,11 @@ pub enum ClaimEvent {
         slot: Slot,
         epoch: Epoch,
     },
+    /// Follows the `Fenced` events of an epoch that this node has ended to withdraw its records.
+    Withdrawn {
+        slots: SlotRange,
+        epoch: Epoch,
+    },
     Notice(HandoffNotice),
 }
 

@@ -398,7 +398,6 @@ impl Writer {
             let is_ignored = self.should_ignore_promise(node, &promise, now);
             let Some(writer) = self.slots.find(promise.slot, promise.epoch) else { continue };
             if !is_ignored && let Some(epoch_start) = writer.handle_promise(node, promise, now) {
-                self.withdrawn_tails.remove(&writer.slot);
                 self.uncommitted_bytes += epoch_start.as_bytes().len();
                 let (lsn, record) = (epoch_start.header().lsn, epoch_start.as_bytes().clone());
                 let set = self.replica_sets.get_mut(writer.replica_set_index);
@@ -471,6 +470,7 @@ impl Writer {
         if old_commit_lsn == 0 {
             // Loading waits for the replicas to learn this commit LSN, so it is sent at once.
             self.next_tick = now;
+            self.withdrawn_tails.remove(&slot);
             self.events.push_back(Event::Recovered { slot, epoch, adopted: writer.adopted });
         }
         if writer.phase == Phase::Starting && now < writer.lease_barrier {

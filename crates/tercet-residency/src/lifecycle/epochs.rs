@@ -34,6 +34,17 @@ impl Lifecycle {
         let is_assigned = self.is_assigned(placement);
         let state = self.slots.get_mut(slot).expect("a changed slot has a state");
         let assigned = placement.assigned_owner;
+        // In a replica switch, `placement.replicas` are not the voters.
+        if std::mem::take(&mut state.needs_reserved_epoch)
+            && is_assigned
+            && placement.replica_change.is_none_or(|change| !change.is_switching)
+            && (state.epoch.0.checked_sub(assigned.epoch.0))
+                .is_some_and(|used_count| used_count < self.reserved_epoch_count)
+        {
+            state.phase = Phase::Claiming { step: ClaimStep::Recovering, is_ready: false };
+            (state.epoch, state.learner) = (Epoch(state.epoch.0 + 1), None);
+            self.pending.claims.push((slot, (state.epoch, placement.replicas, None, None)));
+        }
         if assigned.epoch <= state.epoch {
             match state.learner {
                 Some(learner) if placement.replicas.contains(&learner) => {

@@ -72,6 +72,8 @@ struct SlotState {
     phase: Phase,
     /// The last epoch claimed. It is never claimed again (I4).
     epoch: Epoch,
+    /// `epoch` has ended, and the controllers have not assigned another in time.
+    needs_reserved_epoch: bool,
     table: OwnedTable,
     pending_operation_count: u32,
     learner: Option<NodeId>,
@@ -98,6 +100,8 @@ pub struct Lifecycle {
     node: NodeId,
     incarnation: Incarnation,
     placements: Arc<SlotMap>,
+    /// Of the topology that has `placements`.
+    reserved_epoch_count: u32,
     successor_ranges: Vec<SlotRange>,
     slots: SlotArray<SlotState>,
     changed_slots: Vec<Slot>,
@@ -113,6 +117,7 @@ impl Lifecycle {
             node,
             incarnation,
             placements: Arc::default(),
+            reserved_epoch_count: 0,
             successor_ranges: Vec::new(),
             slots: SlotArray::new(),
             changed_slots: Vec::new(),
@@ -129,6 +134,7 @@ impl Lifecycle {
         select_slots: impl Fn(SlotRange) -> I,
     ) {
         self.scheduler.hasher = KeyHasher::new(topology.hash_seed);
+        self.reserved_epoch_count = topology.get_reserved_epoch_count();
         let old_placements = mem::replace(&mut self.placements, topology.slots.clone());
         for (range, placement) in topology.slots.find_changes(&old_placements) {
             let is_recipient =
@@ -215,6 +221,17 @@ impl Lifecycle {
             self.pending.releases.insert((slot, epoch));
             // The controller ignores this if it has assigned a later epoch.
             self.pending.epoch_requests.insert((slot, epoch));
+        }
+    }
+
+    /// Claims `slot` in the epoch after `ended_epoch`, if that is reserved for this process and the
+    /// controllers have assigned no other. Once they answer, the slot moves to the one that they assign.
+    ///
+    /// The writer must have ended `ended_epoch`. A replica that loses its disk restores only the
+    /// assigned epoch as its promise, and so would accept that writer again.
+    pub fn claim_reserved_epoch(&mut self, slot: Slot, ended_epoch: Epoch) {
+        if let Some(Phase::Idle) = self.find_phase(slot, ended_epoch) {
+            self.get_changed_state(slot).needs_reserved_epoch = true;
         }
     }
 

@@ -114,8 +114,10 @@ impl Lifecycle {
             }
             ClaimStep::Starting if is_idle => {
                 self.get_changed_state(slot).phase = Phase::Serving;
-                self.pending.serving_reports.insert((slot, state.epoch));
-                self.queue_notice(slot, state.epoch, NoticeKind::Serving);
+                // Routing and the controller know a reserved epoch only as the assigned one.
+                let epoch = state.epoch.min(placement.assigned_owner.epoch);
+                self.pending.serving_reports.insert((slot, epoch));
+                self.queue_notice(slot, epoch, NoticeKind::Serving);
             }
             _ => return false,
         }

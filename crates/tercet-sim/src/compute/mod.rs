@@ -167,6 +167,18 @@ impl ComputeProcess {
         self.drain_outputs(context, config);
     }
 
+    pub fn withdraw_epochs(&mut self, context: &mut Context, config: &Config) {
+        let served_slots = self.slots.iter().filter(|(_, owned)| owned.is_serving);
+        let epochs = Vec::from_iter(served_slots.map(|(&slot, owned)| (slot, owned.claim.epoch)));
+        for (slot, epoch) in epochs {
+            self.writer.withdraw_tail(slot, epoch);
+            self.get_lifecycle().handle_fenced(slot, epoch);
+            self.drain_outputs(context, config);
+            self.get_lifecycle().claim_reserved_epoch(slot, epoch);
+        }
+        self.drain_outputs(context, config);
+    }
+
     pub fn handle_packet(
         &mut self,
         context: &mut Context,

@@ -521,3 +521,22 @@ fn takeover_after_plain_restart_needs_no_third_promise() {
         assert_eq!(get_epoch_start_lsn(cluster, C), lsn + 1);
     });
 }
+
+#[test]
+fn owner_claims_reserved_epochs_until_the_controller_returns() {
+    run_script(|cluster, owner| {
+        let get_epoch =
+            |cluster: &Simulation| cluster.topology().slots.get(SLOT).unwrap().assigned_owner.epoch;
+        let (old_epoch, count) =
+            (get_epoch(cluster), cluster.topology().get_reserved_epoch_count());
+        cluster.inject_fault(CONTROLLER, Fault::Kill, (count + 3) * SECOND);
+        for index in 0..=count {
+            cluster.inject_fault(owner, Fault::Withdrawal, Duration::ZERO);
+            cluster.run_for(SECOND);
+            assert_eq!(cluster.can_serve_read(owner, SLOT), index < count);
+            cluster.execute_write(owner, SLOT);
+        }
+        assert!(cluster.run_until(TAKEOVER_TIMEOUT, |cluster| cluster.can_serve_read(owner, SLOT)));
+        assert!(get_epoch(cluster).0 > old_epoch.0 + count);
+    });
+}

@@ -128,7 +128,8 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
             let placement = topology.slots.get(slot);
             let epoch =
                 placement.map(|placement| placement.assigned_owner.epoch).unwrap_or_default();
-            if promised_epoch <= epoch {
+            let reserved_count = placement.map_or(0, |_| topology.get_reserved_epoch_count());
+            if promised_epoch.0.saturating_sub(epoch.0) <= reserved_count {
                 continue;
             }
             let description = format!(

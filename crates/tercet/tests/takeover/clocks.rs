@@ -236,7 +236,7 @@ fn ttl_from_a_stopped_zone_is_withdrawn_after_a_crash_of_the_owner() {
     tercet_testkit::allow_known_failure(outcome);
 }
 
-/// The owner ends its epoch to withdraw the write, and only a controller can start the next.
+/// The owner ends its epoch to withdraw the write, and claims a reserved one.
 #[test]
 fn owner_whose_clocks_had_stopped_serves_without_controllers() {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
@@ -259,7 +259,24 @@ fn owner_whose_clocks_had_stopped_serves_without_controllers() {
     let reply = Connection::open(&cluster.node(node).address)
         .and_then(|mut connection| connection.try_call(["GET", "key"]));
     let is_served = reply.as_ref().is_ok_and(|reply| reply.as_error().is_none());
-    tercet_testkit::allow_known_failure(is_served.then_some(()).ok_or(format!("{reply:?}")));
+    assert!(is_served, "{reply:?}");
+
+    // The disks have an epoch that the controllers do not know, and no owner requests a later one.
+    cluster.connect().call_until_success(["SET", "key", "last"]);
+    let storage_nodes = cluster.find_nodes(Role::Storage);
+    cluster.kill_nodes(&[&[node], &storage_nodes[..]].concat());
+    cluster.find_nodes(Role::Controller).into_iter().for_each(|index| cluster.restart(index));
+    let count_starts =
+        |cluster: &Cluster, index| cluster.read_log(index).matches("storage node started").count();
+    for index in storage_nodes {
+        let start_count = count_starts(&cluster, index);
+        cluster.restart(index);
+        wait_until("the storage node starts", TIMEOUT, || {
+            count_starts(&cluster, index) > start_count
+        });
+    }
+    cluster.restart(node);
+    assert_eq!(cluster.connect().call_until_success(["GET", "key"]), "last".into());
 }
 
 #[test]
