@@ -28,6 +28,7 @@ use tokio::time::timeout;
 use super::batch_scheduler::is_send_scheduled;
 use super::capacity_gate::CapacityGate;
 use super::staging::{BatchState, StagedBatch, Staging};
+use super::storage_time::STORAGE_CLOCKS;
 use super::{ClaimEvent, SlotLog, read_storage_time_ms, read_time};
 
 /// Bounds the time that an event loop spends on one link before it leaves the rest to its task.
@@ -358,6 +359,10 @@ impl Appender {
     async fn receive_messages(&self, mut receiver: Receiver, node: NodeId) -> io::Result<()> {
         loop {
             let message = receiver.receive().await?;
+            if let ReplicaMessage::Promised { .. } = message {
+                let is_clock_slow = STORAGE_CLOCKS.lock().is_clock_slow(node) == Some(true);
+                self.state.lock().writer.set_clock_slow(node, is_clock_slow);
+            }
             let now = read_time();
             self.update_state(|state, _| state.writer.handle_message(node, message, now));
         }

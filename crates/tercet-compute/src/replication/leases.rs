@@ -279,7 +279,9 @@ impl Leases {
             link.answered_time.is_some_and(|time| time < start_time)
                 || link.clock_jump_time.is_some_and(|time| read_time() < time + LEASE_DURATION)
         };
-        while is_pending(&self.state.lock().links[&node]) {
+        // The first claim must know whether to avoid the uncommitted records of `node`.
+        let is_clock_unknown = || STORAGE_CLOCKS.lock().is_clock_slow(node).is_none();
+        while is_clock_unknown() || is_pending(&self.state.lock().links[&node]) {
             sleep(GRANT_POLL_INTERVAL).await;
         }
     }

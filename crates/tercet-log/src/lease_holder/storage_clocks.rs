@@ -115,6 +115,13 @@ impl StorageClocks {
         self.offsets.values().any(|offset| offset.max_ms - min_ms > MAX_CLOCK_SKEW_MS)
     }
 
+    /// Whether the clock of `node` is behind most others. `None` until it and another are known.
+    pub fn is_clock_slow(&self, node: NodeId) -> Option<bool> {
+        let offset = self.offsets.get(&node)?;
+        let faster_count = self.offsets.values().filter(|&&other| offset.is_behind(other)).count();
+        (self.offsets.len() > 1).then_some(2 * faster_count >= self.offsets.len())
+    }
+
     /// Bounds the median of the clocks of `replicas`. With one wrong zone, the controllers' median
     /// bounds the correct time too, so it narrows the result.
     pub fn find_median_offset(&self, replicas: [NodeId; REPLICA_COUNT]) -> Option<ClockOffset> {
@@ -149,6 +156,13 @@ mod tests {
         assert_eq!(NOW.resolve_wall_clock_ms(offset.min_ms), 5000);
         let after_jump = ClockReading { wall_clock_ms: 9_000_000, ..NOW };
         assert_eq!(after_jump.resolve_wall_clock_ms(offset.min_ms), 5010);
+    }
+
+    #[test]
+    fn clock_is_slow_if_most_others_are_ahead() {
+        let cases: [&[u64]; 4] = [&[5000], &[5000, 9000], &[5000, 9000, 5000], &[5000, 9000, 9000]];
+        let actual = cases.map(|clocks| record_clocks(clocks).is_clock_slow(NODES[0]));
+        assert_eq!(actual, [None, Some(true), Some(false), Some(true)]);
     }
 
     #[test]

@@ -19,6 +19,7 @@ pub(super) struct Link {
     /// See [`super::Writer::set_min_boot_count`].
     pub min_boot_count: u64,
     pub is_disk_full: bool,
+    pub is_clock_slow: bool,
     pub record_limit: Option<u64>,
     /// The driver has been told to send, and has not emptied the outbox yet.
     pub is_scheduled: bool,

@@ -225,7 +225,7 @@ fn ttl_from_a_stopped_zone_is_withdrawn() {
     check_ttl_after_pause("SET @ value EX 3600", &[Role::Storage, Role::Compute], |_| {}).unwrap();
 }
 
-/// Only the process that wrote the records knows that they are misdated.
+/// The next process has only the replica's slow clock to show that the records may be misdated.
 #[test]
 fn ttl_from_a_stopped_zone_is_withdrawn_after_a_crash_of_the_owner() {
     let roles = [Role::Storage, Role::Compute];
@@ -233,7 +233,7 @@ fn ttl_from_a_stopped_zone_is_withdrawn_after_a_crash_of_the_owner() {
         std::thread::sleep(Duration::from_millis(100));
         cluster.restart(cluster.find_nodes(Role::Compute)[0]);
     });
-    tercet_testkit::allow_known_failure(outcome);
+    outcome.unwrap();
 }
 
 /// The owner ends its epoch to withdraw the write, and claims a reserved one.

@@ -468,3 +468,19 @@ fn withdrawn_tail_is_adopted_only_if_no_quorum_lacks_it() {
     let repeated_promise = (A, 2, START + COMMIT_TIMEOUT);
     assert_eq!(claim_after_withdrawal(&[(A, 2, START), (B, 1, START), repeated_promise]), Some(2));
 }
+
+#[test]
+fn tail_of_a_replica_with_a_slow_clock_is_adopted_only_if_no_quorum_lacks_it() {
+    for (node, last_lsn, now) in [(C, 1, START), (A, 2, START + Duration::from_millis(500))] {
+        let mut writer = claim_slots(None);
+        writer.set_clock_slow(A, true);
+        for (node, last_lsn, now) in [(A, 2, START), (B, 1, START), (node, last_lsn, now)] {
+            assert_eq!(writer.slots.get(0).unwrap().phase, Phase::Fencing);
+            let history = build_history(&[(1, 1)]);
+            let promise = Promise { history, last_lsn, commit_lsn: 1, ..build_empty_promise(0) };
+            writer.handle_promises(node, vec![promise], now);
+        }
+        let slot = writer.slots.get(0).unwrap();
+        assert_eq!((slot.phase, slot.adopted.lsn), (Phase::Starting, last_lsn));
+    }
+}
