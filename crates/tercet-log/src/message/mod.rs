@@ -69,8 +69,8 @@ pub enum WriterMessage {
     /// Asks a replica that has a gap to acknowledge the records behind it, with `Witnessed`. One
     /// that has no gap, or cannot, ignores it.
     Witness(Vec<WitnessRequest>),
-    /// All three replicas hold the `EpochStart` record of these epochs, which is therefore
-    /// committed, and the history before it is no longer needed.
+    /// All three replicas hold the `EpochStart` record of these epochs, or two have persisted its
+    /// commit. So it is committed, and the history before it is no longer needed.
     PruneHistory(Vec<(SlotRange, Epoch)>),
     /// Passes `notice` to the append connections of `recipient`, if it has any.
     Relay {

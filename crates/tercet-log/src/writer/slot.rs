@@ -16,6 +16,9 @@ use crate::{
     RecordHeader, RecordKind, Slot, Time, find_quorum_value,
 };
 
+/// A shorter history is kept for an absent replica, which then keeps its log's whole common prefix.
+const MAX_HISTORY_LENGTH: usize = 32;
+
 #[derive(Clone, Debug)]
 pub(super) struct Replica {
     pub node: NodeId,
@@ -66,6 +69,8 @@ pub(super) struct SlotWriter {
     pub lease_barrier: Time,
     /// The highest commit LSN in a promise.
     pub adopted_commit_lsn: Lsn,
+    /// The commit LSN in each replica's promise, which is on its disk.
+    promised_commit_lsns: [Lsn; REPLICA_COUNT],
     /// Each replica whose promise has partners, with one of them.
     promise_partners: Vec<(NodeId, NodeId)>,
     deferred_promise: Option<Box<(NodeId, Promise)>>,
@@ -102,6 +107,7 @@ impl SlotWriter {
             tail_bytes: 0,
             witnesses: Vec::new(),
             adopted_commit_lsn: 0,
+            promised_commit_lsns: [0; REPLICA_COUNT],
             promise_partners: Vec::new(),
             deferred_promise: None,
             has_deferred_promise: false,
@@ -172,7 +178,10 @@ impl SlotWriter {
     }
 
     fn count_promise(&mut self, node: NodeId, promise: Promise, now: Time) {
-        self.find_replica(node).expect("the node is a voter").trust = Some(promise.trust);
+        let index = self.replicas.iter().position(|replica| replica.node == node);
+        let index = index.expect("the node is a voter");
+        self.replicas[index].trust = Some(promise.trust);
+        self.promised_commit_lsns[index] = promise.commit_lsn;
         self.promise_partners.retain(|&(witness, _)| witness != node);
         self.promise_partners.extend(promise.partners.iter().map(|&partner| (node, partner)));
         self.adopted_commit_lsn = self.adopted_commit_lsn.max(promise.commit_lsn);
@@ -244,7 +253,6 @@ impl SlotWriter {
     pub fn handle_acknowledgement(&mut self, node: NodeId, lsn: Lsn, links: &mut Links) {
         // Copies of an older epoch's record do not commit it: a replica counts only once it holds
         // this epoch's start.
-        let (slot, epoch) = (self.slot, self.epoch);
         if self.phase == Phase::Fencing || lsn <= self.adopted.lsn {
             return;
         }
@@ -255,12 +263,28 @@ impl SlotWriter {
         replica.durable_lsn = replica.durable_lsn.max(lsn);
 
         self.advance_commit_lsn(links);
-        // During a replica change, the replaced node can still be part of a later claim.
-        let holds_start = |replica: &Replica| replica.is_voter && replica.durable_lsn > 0;
-        if is_first_acknowledgement && self.adopted.lsn > 0 && self.replicas.iter().all(holds_start)
-        {
-            links.broadcast(self.get_recipients(), || Entry::PruneHistory(slot, epoch));
+        if is_first_acknowledgement && let Some(epoch) = self.find_first_needed_epoch() {
+            links.broadcast(self.get_recipients(), || Entry::PruneHistory(self.slot, epoch));
         }
+    }
+
+    /// The epoch before which the replicas may prune their histories.
+    fn find_first_needed_epoch(&self) -> Option<Epoch> {
+        // During a replica change, the replaced node can still be part of a later claim.
+        if self.adopted.lsn == 0 || self.replicas.iter().any(|replica| !replica.is_voter) {
+            return None;
+        }
+        let holds_start = self.replicas.each_ref().map(|replica| replica.durable_lsn > 0);
+        if holds_start == [true; REPLICA_COUNT] {
+            return Some(self.epoch);
+        }
+        // The absent replica can copy records that no history identifies only as committed ones. So
+        // both others must have persisted their commit, since either may lose its disk.
+        let get_lsn = |index| if holds_start[index] { self.promised_commit_lsns[index] } else { 0 };
+        let commit_lsn = find_quorum_value(std::array::from_fn(get_lsn));
+        self.history
+            .find_epoch(commit_lsn)
+            .filter(|_| self.history.entries().len() > MAX_HISTORY_LENGTH)
     }
 
     #[inline]

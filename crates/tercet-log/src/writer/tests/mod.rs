@@ -145,8 +145,8 @@ fn adopts_highest_epoch_over_longest_log_without_third_replica() {
 }
 
 #[test]
-fn long_history_is_pruned_without_the_third_replica() {
-    let is_pruned = |length| {
+fn long_history_find_pruning_epochs_without_the_third_replica() {
+    let find_pruning_epochs = |length, commit_lsns: [Lsn; 2]| {
         let (mut writer, slots, epoch) = (Writer::default(), SlotRange::new(0, 0), Epoch(100));
         [A, B].into_iter().for_each(|node| writer.handle_connected(node));
         writer.claim(
@@ -155,24 +155,24 @@ fn long_history_is_pruned_without_the_third_replica() {
         );
         let history = build_history(&Vec::from_iter((1..=length).zip(1..)));
         let promise = Promise { epoch, history, last_lsn: 99, ..build_empty_promise(0) };
-        [A, B]
-            .into_iter()
-            .for_each(|node| writer.handle_promises(node, vec![promise.clone()], START));
+        for (node, commit_lsn) in [A, B].into_iter().zip(commit_lsns) {
+            writer.handle_promises(node, vec![Promise { commit_lsn, ..promise.clone() }], START);
+        }
         [A, B].map(|node| {
             writer.handle_acknowledgements(
                 node,
                 vec![SlotProgress { slot: 0, epoch, lsn: 100 }],
                 START,
             );
-            let messages = take_messages(&mut writer, A);
-            messages.iter().any(|message| matches!(message, WriterMessage::PruneHistory(_)))
+            take_messages(&mut writer, A).into_iter().find_map(|message| match message {
+                WriterMessage::PruneHistory(ranges) => Some(ranges[0].1),
+                _ => None,
+            })
         })
     };
-    let [is_pruned_by_one, is_pruned_by_two] = is_pruned(99);
-    assert!(!is_pruned_by_one);
-    tercet_testkit::expect_known_failure(
-        is_pruned_by_two.then_some(()).ok_or("the history keeps 100 entries".into()),
-    );
+    assert_eq!(find_pruning_epochs(99, [99, 90]), [None, Some(Epoch(90))]);
+    assert_eq!(find_pruning_epochs(99, [99, 0]), [None, None]);
+    assert_eq!(find_pruning_epochs(9, [99, 99]), [None, None]);
 }
 
 #[test]
