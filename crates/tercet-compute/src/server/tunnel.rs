@@ -87,7 +87,7 @@ async fn accept_request(
             last_send_time.map_or(Duration::MAX, |time| read_time().duration_since(time));
         // A delay that repeats is the link's round trip, and no stall of the sender.
         let (mut round_trip, mut previous_delay) = (Duration::ZERO, Duration::ZERO);
-        while delay >= round_trip + PARK_TIMEOUT {
+        while delay.min(delay.abs_diff(round_trip)) >= PARK_TIMEOUT {
             let send_time = read_time();
             connection.send(&false).await?;
             connection.receive::<()>().await?;
@@ -175,4 +175,42 @@ async fn advance_until(
         Poll::Pending
     })
     .await
+}
+
+#[cfg(test)]
+mod tests {
+    use tercet_net::Network;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn long_stall_is_no_round_trip_for_a_shorter_one() {
+        let network = Network::default();
+        let mut listener = network.bind("127.0.0.1:0").await.unwrap();
+        let client_address = listener.local_address().unwrap();
+        let address = client_address.to_string();
+        let (sender, (_, mut owner)) =
+            tokio::join!(network.connect(&address, Service::Forward), listener.accept());
+        let send_request = async {
+            let mut sender = sender.unwrap();
+            let (user_name, is_resp3, hop_count, commands, user_creation_id) = Default::default();
+            let request = Request {
+                client_address,
+                user_name,
+                is_resp3,
+                hop_count,
+                commands,
+                user_creation_id,
+            };
+            sender.send(&request).await.unwrap();
+            for stall in [20 * PARK_TIMEOUT, PARK_TIMEOUT] {
+                assert!(!sender.receive::<bool>().await.unwrap());
+                sleep(stall).await;
+                sender.send(&()).await.unwrap();
+            }
+            sender.receive::<bool>().await.unwrap()
+        };
+        let (is_accepted, _) = tokio::join!(send_request, accept_request(&mut owner, None));
+        assert!(!is_accepted);
+    }
 }
