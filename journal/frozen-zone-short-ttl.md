@@ -7,4 +7,15 @@
 - **Rejected:** sending each record to the owner's own zone only after a renewal would cover a crash too, but adds renewals and a delay to every write.
 - **Tests:** `ttl_from_a_stopped_zone_is_withdrawn`, which failed in 2 of 6 runs before and 0 of 30 after; `withdrawn_tail_is_adopted_only_if_no_quorum_lacks_it`.
 - **Cost:** if the claim needs that replica, it takes 3 s longer, or moves to another node after 2 s.
-- **Open:** the records are then adopted, and also if another process makes the next claim (`..._after_a_crash_of_the_owner`).
+
+## After a crash of the owner
+
+- **Cause:** only the crashed process knew that the records were misdated, so the next claim adopted them.
+- **Fix:** any claim avoids, for 0.5 s, a replica that has uncommitted records and whose clock is over 1 s behind most others. So a new process reads two storage nodes' clocks before its append connections open.
+- **Tests:** `ttl_from_a_stopped_zone_is_withdrawn_after_a_crash_of_the_owner`, which failed in 5 of 6 runs before; `tail_of_a_replica_with_a_slow_clock_is_adopted_only_if_no_quorum_lacks_it`.
+- **Cost:** a process's first append connections open one round trip later. With one slow clock and another zone down, a takeover takes 0.5 to 0.75 s longer for slots with uncommitted records. Neither was measured.
+
+## Open
+
+- **Another replica fails.** No claim can fix this. The two remaining logs are the same as if the write had been sent before the pause, and acknowledged with the failed replica's copy. So P1 requires adopting it (`ttl_from_a_stopped_zone_is_withdrawn_while_another_replica_is_down`). Only the rejected option would prevent it.
+- **The owner fails, and the claimant does not see the slow clock,** because that has been corrected, or was last read before the pause.

@@ -52,6 +52,10 @@ With 128 at a time, none of 58 did. No test shows this, since it depends on the 
 **Not fixed.** The only usable replica is served unconfirmed, since nothing can be compared with it. Refusing it would stop every takeover beside a witness, and every rebuild while a zone is down:
 `only_usable_replica_is_not_served_if_it_differs`. Log records are trusted on their owner's checksum.
 
+**Why no fix is possible.** The fault is a change that precedes a checksum. In the test, the lagging replica and the failed one give no answer for the current LSN. A key that was written after the lagging replica's last record
+thus has one copy, and a changed copy is the same bytes as a correct one of a different write. Any rule that serves the second serves the first. And P1 and P5 require serving the second, since a crash of one zone while
+another catches up is enough to cause it. Comparing older keys with the lagging replica would narrow the case, and was not tried.
+
 **Failed attempt.** Each fence made the slot disputed until a peer's digest matched, without a rate limit. The changed value was then refused instead of served. But a digest reads the
 whole slot: the first GET after a takeover took 3.6 s with 2M keys of 100 bytes in the slot and 13.2 s with 8M, against 0.3 s (one run each, development build, busy machine). So every large slot would miss
 the 10 s in an ordinary crash, and a later fetch of an evicted key would still read one replica. It was removed.

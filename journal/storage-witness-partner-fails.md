@@ -22,5 +22,6 @@ peer's link, because on loopback the witness closed its gap before the partner w
 **False alert.** Fault runs logged a missing WAL file in a catch-up, which counts as a disk error. By reading, the witness log was removed while its node read it. That is now no error. Test: `missing_witness_log_is_a_read_error_only_with_an_obligation`.
 
 **Not fixed.** A commit needs one replica with the whole log, so writes wait for the shorter of the two copies. Without one, no replica could supply a new owner's keys either.
+A running owner could commit if the two were witnesses of each other. That was not tried: it changes the rules of voting, and a claim would have to rank two logs with holes.
 
 **Cost.** One new read operation, which needs cluster version 5.

@@ -216,3 +216,20 @@ fn learner_is_promoted_when_controller_records_new_set() {
     let complete = Placement { replicas, ..make_placement((LOCAL, 3), (LOCAL, 3)) };
     assert_eq!(apply_placement(&mut lifecycle, complete).promotions, [(SLOT, Epoch(3))]);
 }
+
+/// Returns the epochs that the node claims after it has ended `epoch`.
+fn withdraw_epoch(lifecycle: &mut Lifecycle, epoch: u32) -> Vec<Epoch> {
+    lifecycle.handle_fenced(0, Epoch(epoch));
+    take_actions(lifecycle);
+    lifecycle.claim_reserved_epoch(0, Epoch(epoch));
+    take_actions(lifecycle).claims.iter().map(|claim| claim.epoch).collect()
+}
+
+#[test]
+fn only_reserved_epochs_are_claimed_without_an_assignment() {
+    assert_eq!(withdraw_epoch(&mut start_serving(), 2), []);
+    let mut lifecycle = start_serving();
+    lifecycle.reserved_epoch_count = 2;
+    let claims = [2, 2, 3, 4].map(|epoch| withdraw_epoch(&mut lifecycle, epoch));
+    assert_eq!(claims, [vec![Epoch(3)], vec![], vec![Epoch(4)], vec![]]);
+}

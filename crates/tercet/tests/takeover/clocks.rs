@@ -236,6 +236,17 @@ fn ttl_from_a_stopped_zone_is_withdrawn_after_a_crash_of_the_owner() {
     outcome.unwrap();
 }
 
+/// The claim cannot tell the paused replica's records from ones that the failed replica has too.
+#[test]
+fn ttl_from_a_stopped_zone_is_withdrawn_while_another_replica_is_down() {
+    let roles = [Role::Storage, Role::Compute];
+    let outcome = check_ttl_after_pause("SET @ value EX 3600", &roles, |cluster| {
+        std::thread::sleep(Duration::from_millis(100));
+        cluster.kill(cluster.find_nodes(Role::Storage)[1]);
+    });
+    tercet_testkit::allow_known_failure(outcome);
+}
+
 /// The owner ends its epoch to withdraw the write, and claims a reserved one.
 #[test]
 fn owner_whose_clocks_had_stopped_serves_without_controllers() {
