@@ -1,10 +1,10 @@
 //! Finds the backups in a location, and the increments that a point in time needs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::fmt::{self, Display, Formatter};
 use std::ops::RangeInclusive;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tercet_cluster::ClusterId;
@@ -36,6 +36,11 @@ pub async fn list_backup_names(location: &Location) -> Result<Vec<String>> {
     let mut names = location.list_names("").await?;
     names.retain(|name| parse_backup_name(name).is_some());
     Ok(names)
+}
+
+/// Takes the path of a backup or of one of its continuations.
+fn get_backup_name(path: &str) -> &str {
+    path.split_once('/').map_or(path, |(name, _)| name)
 }
 
 /// Returns `name` and the paths of its continuations, each after its parent.
@@ -106,25 +111,33 @@ async fn read_last_manifest(location: &Location, name: &str) -> Result<Option<Ma
     Ok(Some(read_manifest(location, name, increment).await?.0))
 }
 
-/// Returns the names of the complete backups that may match, by cluster, with the most recent
-/// writes first. A backup that started earlier can have the more recent writes, if it is continuous.
+/// Returns the names of the complete backups that may match, each after an upper bound of its latest
+/// time. A backup that started earlier can have the more recent writes, if it is continuous.
+///
+/// Fails unless they are of one cluster, whatever the time: the most recent backup may be of the
+/// empty cluster that replaces the lost one, and the only one that covers a time of an unrelated one.
 async fn list_candidates(
     location: &Location,
     selection: &Selection<'_>,
-) -> Result<BTreeMap<u64, Vec<String>>> {
+) -> Result<BinaryHeap<(u64, String)>> {
     let mut names = list_backup_names(location).await?;
-    names.retain(|name| {
-        selection.name.is_none_or(|selected| selected.split('/').next() == Some(name))
-            && selection.time_ms.is_none_or(|time_ms| parse_backup_name(name) <= Some(time_ms))
-    });
+    names.retain(|name| selection.name.is_none_or(|selected| get_backup_name(selected) == name));
+    let starts_too_late = |path: &str| {
+        let start_ms = parse_backup_name(get_backup_name(path));
+        selection.time_ms.is_some_and(|time_ms| start_ms > Some(time_ms))
+    };
     let read_summary = async |name: String| {
         let error = match read_last_manifest(location, &name).await {
+            Ok(Some(last)) if last.is_time_disputed => {
+                return Ok(Some((u64::MAX, name, last.cluster_id)));
+            }
             Ok(last) => return Ok(last.map(|last| (last.start_ms, name, last.cluster_id))),
             Err(error) => error,
         };
         // It may have the most recent writes, but its first manifest can tell that it is irrelevant.
         match read_manifest(location, &name, 0).await {
             Ok((first, _)) => anyhow::Ok(Some((u64::MAX, name, first.cluster_id))),
+            Err(_) if starts_too_late(&name) => Ok(None),
             Err(_) if selection.name.is_some() => Err(error),
             Err(_) => {
                 Err(error.context("cannot compare the backups; select one with --backup-name"))
@@ -135,16 +148,35 @@ async fn list_candidates(
     let paths = stream::iter(names).map(list_paths).buffered(MAX_CONCURRENT_READS);
     let reads =
         stream::iter(paths.try_concat().await?).map(read_summary).buffered(MAX_CONCURRENT_READS);
-    let mut summaries: Vec<_> = reads.try_collect().await?;
-    summaries.sort_unstable();
-    let mut candidates = BTreeMap::<_, Vec<_>>::new();
-    for (start_ms, name, cluster_id) in summaries.into_iter().flatten().rev() {
-        if selection.cluster_id.is_none_or(|selected| selected.0 == cluster_id)
-            && selection.time_ms.is_none_or(|time_ms| time_ms <= start_ms)
-        {
-            candidates.entry(cluster_id).or_default().push(name);
+    let summaries: Vec<_> = reads.try_collect().await?;
+    let mut candidates = BTreeMap::<_, BinaryHeap<_>>::new();
+    for (start_ms, name, cluster_id) in summaries.into_iter().flatten() {
+        if selection.cluster_id.is_none_or(|selected| selected.0 == cluster_id) {
+            candidates.entry(cluster_id).or_default().push((start_ms, name));
         }
     }
+    if candidates.len() > 1 {
+        let mut descriptions = Vec::new();
+        for (_, name) in candidates.values_mut().filter_map(BinaryHeap::pop) {
+            if let Some(backup) = Backup::load(location, name).await? {
+                let cluster_id = ClusterId(backup.get_last_manifest().cluster_id);
+                descriptions.push(format!(
+                    "{cluster_id} ({}, {})",
+                    backup.name,
+                    backup.get_stored_size()
+                ));
+            }
+        }
+        bail!(
+            "{} has backups of several clusters: {}; select one with --cluster-id or --backup-name",
+            location.name,
+            descriptions.join(", ")
+        );
+    }
+    let mut candidates = candidates.into_values().next().unwrap_or_default();
+    candidates.retain(|(max_time_ms, name)| {
+        !starts_too_late(name) && selection.time_ms.is_none_or(|time_ms| time_ms <= *max_time_ms)
+    });
     Ok(candidates)
 }
 
@@ -177,33 +209,34 @@ impl Backup {
     }
 
     /// Returns the matching backup with the most recent writes, without the increments that the
-    /// selected time does not need. Fails if backups of several clusters match: the most recent
-    /// one may be of the empty cluster that replaces the lost one.
+    /// selected time does not need.
     pub async fn find(location: &Location, selection: &Selection<'_>) -> Result<Self> {
-        let mut matches = Vec::new();
-        for names in list_candidates(location, selection).await?.into_values() {
-            for name in names {
-                let Some(mut backup) = Self::load(location, name).await? else { continue };
-                if selection.time_ms.is_none_or(|time_ms| backup.limit_to(time_ms)) {
-                    matches.push(backup);
-                    break;
-                }
-                if let Some(error) = backup.damage {
-                    tracing::warn!(name = backup.name, "a backup is partly unreadable: {error:#}");
+        let mut candidates = list_candidates(location, selection).await?;
+        let backup = loop {
+            let Some((max_time_ms, name)) = candidates.pop() else { break None };
+            let Some(mut backup) = Self::load(location, name).await? else { continue };
+            if selection.time_ms.is_none() && backup.damage.is_none() {
+                let time_ms = backup.get_last_undisputed_time();
+                let directory = get_backup_name(&backup.name);
+                ensure!(
+                    time_ms.is_some()
+                        || candidates.iter().all(|(_, other)| get_backup_name(other) == directory),
+                    "cannot compare the backups, because two zones' clocks disagreed during {}; select one with --backup-name",
+                    backup.name
+                );
+                if time_ms.unwrap_or(0) < max_time_ms {
+                    candidates.push((time_ms.unwrap_or(0), backup.name));
+                    continue;
                 }
             }
-        }
-        let describe = |backup: &Self| {
-            let cluster_id = ClusterId(backup.get_last_manifest().cluster_id);
-            format!("{cluster_id} ({}, {})", backup.name, backup.get_stored_size())
+            if selection.time_ms.is_none_or(|time_ms| backup.limit_to(time_ms)) {
+                break Some(backup);
+            }
+            if let Some(error) = backup.damage {
+                tracing::warn!(name = backup.name, "a backup is partly unreadable: {error:#}");
+            }
         };
-        ensure!(
-            matches.len() <= 1,
-            "{} has backups of several clusters: {}; select one with --cluster-id or --backup-name",
-            location.name,
-            matches.iter().map(describe).collect::<Vec<_>>().join(", ")
-        );
-        let mut backup = matches.pop().with_context(|| {
+        let mut backup = backup.with_context(|| {
             format!(
                 "{} has no complete backup{selection}; `tercet list-backups` shows what it has",
                 location.name
@@ -249,6 +282,12 @@ impl Backup {
         self.manifests.last().expect("a backup has a manifest")
     }
 
+    /// The backup has all writes before it. `None` if the times of all increments are disputed.
+    pub fn get_last_undisputed_time(&self) -> Option<u64> {
+        let last = self.manifests.iter().rfind(|manifest| !manifest.is_time_disputed);
+        last.map(|manifest| manifest.start_ms)
+    }
+
     /// Returns each increment with the times that it can restore, if any: those after every
     /// snapshot and every disputed time so far, up to its start.
     fn iter_time_ranges(&self) -> impl Iterator<Item = (usize, RangeInclusive<u64>)> + use<'_> {
@@ -275,7 +314,81 @@ impl Backup {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
     use super::*;
+    use crate::format::{Extension, format_backup_name};
+
+    /// Takes `start_ms` and `is_time_disputed` of each increment. Returns the name.
+    async fn write_backup(location: &Location, increments: &[(u64, bool)]) -> String {
+        let name = format_backup_name(increments[0].0);
+        for (increment, &(start_ms, is_time_disputed)) in increments.iter().enumerate() {
+            let extension = Some(Extension::default());
+            let manifest =
+                Manifest { start_ms, is_time_disputed, extension, ..Manifest::default() };
+            let path = format_manifest_path(&name, increment);
+            location.write_object(&path, manifest.encode().unwrap()).await.unwrap();
+        }
+        name
+    }
+
+    async fn find_name(location: &Location, time_ms: Option<u64>) -> Result<String> {
+        let selection = Selection { name: None, cluster_id: None, time_ms };
+        Ok(Backup::find(location, &selection).await?.name)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn transient_read_error_does_not_select_an_older_backup() {
+        let config =
+            ThrottleConfig { wait_get_per_call: Duration::from_secs(2), ..Default::default() };
+        let store = ThrottledStore::new(InMemory::new(), config);
+        let location = Location::new(Arc::new(store), "memory".to_owned());
+        let older = [(10, false), (20, false)];
+        let path = format_manifest_path(&write_backup(&location, &older).await, 1);
+        let expected = write_backup(&location, &[(30, false)]).await;
+        location.write_object(&path, Vec::new()).await.unwrap();
+        let repair_after_first_read = async {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            write_backup(&location, &older).await
+        };
+        let (actual, _) = tokio::join!(find_name(&location, None), repair_after_first_read);
+        assert_eq!(actual.unwrap(), expected);
+    }
+
+    #[tokio::test]
+    async fn time_does_not_select_a_cluster() {
+        for other_ms in [5, 50] {
+            let location = Location::new(Arc::new(InMemory::new()), "memory".to_owned());
+            let expected = write_backup(&location, &[(10, false), (20, false)]).await;
+            let path = format_manifest_path(&format_backup_name(other_ms), 0);
+            let other = Manifest { cluster_id: 7, start_ms: other_ms, ..Manifest::default() };
+            location.write_object(&path, other.encode().unwrap()).await.unwrap();
+            let message = find_name(&location, Some(15)).await.unwrap_err().to_string();
+            assert!(message.contains("several clusters"), "{message}");
+            let selection =
+                Selection { name: None, cluster_id: Some(ClusterId(0)), time_ms: Some(15) };
+            assert_eq!(Backup::find(&location, &selection).await.unwrap().name, expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn disputed_times_do_not_select_an_older_backup() {
+        let location = Location::new(Arc::new(InMemory::new()), "memory".to_owned());
+        write_backup(&location, &[(10, false), (20, false), (900, true)]).await;
+        let expected = write_backup(&location, &[(30, false), (40, false), (5, true)]).await;
+        assert_eq!(find_name(&location, None).await.unwrap(), expected);
+
+        let undated = write_backup(&location, &[(6, true)]).await;
+        assert_eq!(find_name(&location, Some(35)).await.unwrap(), expected);
+        let message = find_name(&location, None).await.unwrap_err().to_string();
+        assert!(message.contains("select one with --backup-name"), "{message}");
+        let selection = Selection { name: Some(&undated), cluster_id: None, time_ms: None };
+        assert_eq!(Backup::find(&location, &selection).await.unwrap().name, undated);
+    }
 
     #[test]
     fn snapshots_interrupt_the_restorable_times() {

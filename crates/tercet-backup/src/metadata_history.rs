@@ -12,10 +12,13 @@ pub struct MetadataHistory {
     /// The number of `changes` that are the initial state.
     initial_count: Option<usize>,
     latest: Metadata,
-    /// The times at which a key had values that the backup command never saw.
+    /// The times at which a key had values that the backup command never saw, or an undated change.
     gaps: Vec<(String, Range<u64>)>,
     /// The end of the last increment.
     latest_ms: u64,
+    /// Of the last increment whose times are not disputed.
+    undisputed_start_ms: u64,
+    undisputed_confirmed_ms: u64,
     /// Later changes may be missing. `None` if no controller was out of reach at the end.
     pub unconfirmed_since_ms: Option<u64>,
 }
@@ -24,10 +27,15 @@ impl MetadataHistory {
     /// Moves the metadata out of the next increment's manifest.
     pub fn take_changes(&mut self, manifest: &mut Manifest) {
         let sample = std::mem::take(&mut manifest.metadata);
+        if !manifest.is_time_disputed {
+            self.undisputed_start_ms = manifest.start_ms;
+            self.undisputed_confirmed_ms = (manifest.extension.as_ref())
+                .map_or(manifest.start_ms, |extension| extension.metadata_confirmed_ms);
+        }
         let changes = match &mut manifest.extension {
             Some(extension) => {
-                self.unconfirmed_since_ms = Some(extension.metadata_confirmed_ms)
-                    .filter(|&time_ms| time_ms < manifest.start_ms);
+                self.unconfirmed_since_ms = (extension.metadata_confirmed_ms < manifest.start_ms)
+                    .then_some(self.undisputed_confirmed_ms);
                 std::mem::take(&mut extension.metadata_changes)
             }
             None => MetadataChange::list_differences(&self.latest, &sample, manifest.end_ms)
@@ -36,7 +44,15 @@ impl MetadataHistory {
                 .collect(),
         };
         self.latest_ms = manifest.end_ms;
-        changes.into_iter().for_each(|change| self.add_change(change));
+        for mut change in changes {
+            // Its own times may be wrong by any amount. No time of the dispute is restorable, so
+            // its start stands for all of them.
+            if manifest.is_time_disputed {
+                change.earliest_ms = self.undisputed_confirmed_ms + 1;
+                change.time_ms = self.undisputed_start_ms + 1;
+            }
+            self.add_change(change);
+        }
         self.initial_count.get_or_insert(self.changes.len());
     }
 
@@ -45,9 +61,12 @@ impl MetadataHistory {
         let [old, new] = [self.latest.get(&change.key), change.value.as_ref()]
             .map(|value| ChangeTimes::split_value(value.map_or(&[], |value| value)).1);
         let change_count = new.change_count.saturating_sub(old.change_count) as usize;
-        if self.initial_count.is_some() && change_count > 0 && new.times_ms[0] > 0 {
-            change.time_ms = new.times_ms[0].max(change.earliest_ms).min(change.time_ms);
-            if change_count > 1 {
+        if self.initial_count.is_some() && change_count > 0 {
+            let is_dated = new.times_ms[0] > 0;
+            if is_dated {
+                change.time_ms = new.times_ms[0].max(change.earliest_ms).min(change.time_ms);
+            }
+            if change_count > 1 || !is_dated {
                 let first_ms = new.times_ms.get(change_count - 1).copied().unwrap_or(0);
                 self.gaps
                     .push((change.key.clone(), first_ms.max(change.earliest_ms)..change.time_ms));

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
-use tempfile::NamedTempFile;
+use sha1::{Digest, Sha1};
 use tercet_backup::{Item, ItemSink, Source, visit_keys};
 use tercet_import::{Libraries, print_line, run_with_progress};
 use tercet_loader::{ClusterClient, StopSignals, quote_bytes};
@@ -104,6 +104,29 @@ fn read_file_identity(path: &Path) -> Option<(u64, i64, i64)> {
     Some((metadata.ino(), metadata.mtime(), metadata.mtime_nsec()))
 }
 
+/// Of the temporary files of all exports to `path`. Its own name may be too long to extend.
+fn format_temporary_prefix(path: &Path) -> String {
+    let digest = Sha1::digest(path.file_name().unwrap_or_default().as_encoded_bytes());
+    format!(".tercet-export-{:016x}-", u64::from_le_bytes(digest.as_chunks().0[0]))
+}
+
+/// Makes the rename of each export that has started so far fail, however long it is paused before
+/// that. An export reads the cluster only after it has created its file.
+fn remove_other_temporary_files(directory: &Path, prefix: &str, own_path: &Path) -> io::Result<()> {
+    for entry in directory.read_dir()? {
+        let name = entry?.file_name();
+        if name.as_encoded_bytes().starts_with(prefix.as_bytes())
+            && own_path.file_name() != Some(&name)
+            && let Err(error) = std::fs::remove_file(directory.join(name))
+            // In a sticky directory, that user cannot replace this user's file either.
+            && !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied)
+        {
+            return Err(error);
+        }
+    }
+    Ok(())
+}
+
 /// The file appears only once it is complete and durable.
 pub async fn export_file(
     path: &Path,
@@ -122,7 +145,9 @@ pub async fn export_file(
     let directory = absolute_path.parent().with_context(describe_failure)?;
     let initial_identity = read_file_identity(path);
     let mut stop_signals = StopSignals::listen()?;
-    let file = NamedTempFile::new_in(directory).with_context(describe_failure)?;
+    let prefix = format_temporary_prefix(path);
+    let file = tempfile::NamedTempFile::with_prefix_in(&prefix, directory)
+        .with_context(describe_failure)?;
     let synced_file = SyncedFile { file: file.as_file().try_clone()?, unsynced_bytes: 0 };
     let mut writer = FileWriter::new(BufWriter::new(synced_file))?;
     let mut libraries = EncodedEntries::new(dialect);
@@ -150,7 +175,13 @@ pub async fn export_file(
         if read_file_identity(path).is_some_and(|identity| Some(identity) != initial_identity) {
             return Err(io::Error::other("another process has written it during this export"));
         }
-        file.persist(path)?;
+        remove_other_temporary_files(directory, &prefix, file.path())?;
+        file.persist(path).map_err(|failure| match failure.file.path().exists() {
+            true => failure.error,
+            false => io::Error::other(
+                "its temporary file was removed, as by the end of another export to that path",
+            ),
+        })?;
         File::open(directory)?.sync_all().map(|()| version)
     };
     let version = complete().with_context(describe_failure)?;

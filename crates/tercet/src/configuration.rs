@@ -230,6 +230,19 @@ mod tests {
         }
     }
 
+    /// The peak is that of docs/limits.md.
+    #[test]
+    fn kubernetes_memory_limit_covers_the_peak_of_a_compute_node() {
+        let path = format!("{ROOT_DIRECTORY}/deploy/kubernetes/zone/compute.yaml");
+        let manifest = std::fs::read_to_string(path).unwrap();
+        let parse_number = |prefix, unit| -> u64 {
+            let rest = manifest.split_once(prefix).expect(prefix).1;
+            rest.split_once(unit).expect(unit).0.parse().unwrap()
+        };
+        let peak_megabytes = parse_number("TERCET_MAX_MEMORY, value: ", "GB") * 1750 + 150;
+        assert!(peak_megabytes * 1_000_000 < parse_number("limits: {memory: ", "Gi") << 30);
+    }
+
     fn format_flag_table<'a>(title: &str, flags: impl Iterator<Item = &'a Arg>) -> String {
         let mut table = format!("\n### {title}\n\n| Flag | Default | Meaning |\n|---|---|---|\n");
         for flag in flags.filter(|flag| !flag.is_hide_set()) {

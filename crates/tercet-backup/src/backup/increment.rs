@@ -45,7 +45,7 @@ pub struct BackupWriter {
     /// The longest time without progress, whatever the cause.
     progress_timeout: Duration,
     destination: Destination,
-    progress: Progress,
+    pub progress: Progress,
     metadata: MetadataTracker,
     /// As of the last complete increment.
     checkpoint: Checkpoint,

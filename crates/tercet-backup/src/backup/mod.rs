@@ -7,6 +7,7 @@ mod progress;
 mod reservation;
 mod resumption;
 mod retention;
+mod schedule;
 
 use std::cell::Cell;
 use std::io::Write;
@@ -19,6 +20,7 @@ use increment::{BackupWriter, IncrementSummary};
 use progress::Progress;
 use resumption::find_previous_backups;
 use retention::delete_old_backups;
+use schedule::{MAX_URGENT_INTERVAL, Schedule};
 use tercet_loader::{CONTROLLER_TIMEOUT, connect_to_cluster};
 use tercet_net::NetworkConfig;
 use tokio::signal::unix::{SignalKind, signal};
@@ -29,8 +31,8 @@ use crate::location::{Location, LocationArgs};
 use crate::reader::Source;
 
 const INCREMENTS_PER_REPORT: u32 = 5;
-/// Well below the age at which the backup counts as stale.
-const MAX_REPORT_INTERVAL: Duration = Duration::from_mins(1);
+/// Well below the time after which the cluster stops keeping the log for a silent backup.
+const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -42,7 +44,7 @@ pub struct BackupArgs {
     #[arg(long)]
     continuous: bool,
 
-    /// Time between uploads of the log
+    /// Time between uploads of the log; at most 2s while a disk is full or replicas move
     #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = parse_interval)]
     archive_interval: Duration,
 
@@ -79,15 +81,18 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
         let (network, controller) = connect_to_cluster(&args.network).await?;
         let source = Source {
             retry_timeout: args.storage_timeout,
-            log_read_interval: args.continuous.then_some(args.archive_interval),
+            log_read_interval: args
+                .continuous
+                .then_some(args.archive_interval.min(MAX_URGENT_INTERVAL)),
             ..Source::new(network, controller)
         };
         let progress = Progress::new(source.clone(), args.continuous);
         if args.continuous {
             tokio::spawn(source.clone().watch_clocks());
             let interval = args.archive_interval.saturating_mul(INCREMENTS_PER_REPORT);
-            let reporter =
-                tokio::spawn(progress.clone().publish_changes(interval.min(MAX_REPORT_INTERVAL)));
+            let reporter = tokio::spawn(
+                progress.clone().publish_periodically(interval.min(MAX_REPORT_INTERVAL)),
+            );
             let last = archive_continuously(&args, &source, &location, &progress).await?;
             reporter.abort();
             check_metadata(&last)?;
@@ -162,6 +167,7 @@ async fn archive_continuously(
     let create =
         BackupWriter::create(source.clone(), location, progress.clone(), args.progress_timeout);
     let first = create.await?;
+    let schedule = &Schedule::start(source.controller.clone());
     let first_name = first.name.clone();
     let create_first = async {
         let (backup, _) = write_snapshot(args, location, first).await?;
@@ -171,7 +177,15 @@ async fn archive_continuously(
     let continue_previous = async {
         let find = find_previous_backups(location, source.cluster_id, &first_name);
         let continue_backup = |previous| {
-            continue_stopped_backup(args, source, location, progress, previous, is_created.clone())
+            continue_stopped_backup(
+                args,
+                source,
+                location,
+                progress,
+                schedule,
+                previous,
+                is_created.clone(),
+            )
         };
         let result = tokio::time::timeout(args.progress_timeout, find).await;
         let results = match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
@@ -204,7 +218,7 @@ async fn archive_continuously(
             };
             let is_due = || start.elapsed() >= retry_delay.unwrap_or(args.snapshot_interval);
             tokio::select! {
-                result = archive_until(args, &mut backup, is_due, false) => result.map(drop)?,
+                result = archive_until(args, schedule, &mut backup, is_due, Phase::Steady) => result.map(drop)?,
                 () = delete_meanwhile => {}
             }
             // The old backup continues past the end of the new snapshot, which leaves no gap.
@@ -214,7 +228,8 @@ async fn archive_continuously(
                 is_created.set(true);
                 Ok(result)
             };
-            let archive_meanwhile = archive_until(args, &mut backup, || is_created.get(), false);
+            let archive_meanwhile =
+                archive_until(args, schedule, &mut backup, || is_created.get(), Phase::Overlapping);
             let result = match tokio::try_join!(create_next, archive_meanwhile)?.0 {
                 // It may have been created while the old backup's volume was not mounted.
                 Ok((next, _)) => next.check_presence().await.map(|()| next),
@@ -236,7 +251,7 @@ async fn archive_continuously(
         tokio::select! { result = archive => result, () = wait_for_signal() => Ok(()) };
     result?;
     tokio::select! {
-        result = archive_until(args, &mut backup, || true, true) => result,
+        result = archive_until(args, schedule, &mut backup, || true, Phase::Exiting) => result,
         () = wait_for_signal() => anyhow::bail!("stopped before the last increment was complete"),
     }
 }
@@ -248,6 +263,7 @@ async fn continue_stopped_backup(
     source: &Source,
     location: &Location,
     progress: &Progress,
+    schedule: &Schedule,
     previous: (String, usize),
     mut is_created: watch::Receiver<bool>,
 ) -> Result<()> {
@@ -265,24 +281,41 @@ async fn continue_stopped_backup(
         if is_last {
             return Ok(());
         }
-        _ = tokio::time::timeout(args.archive_interval, is_created.changed()).await;
+        tokio::select! {
+            () = schedule.wait_for_next_upload(Instant::now(), args.archive_interval) => {}
+            _ = is_created.changed() => {}
+        }
     }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Steady,
+    /// The next backup is taking its snapshot, and can need older records than a report implies.
+    Overlapping,
+    Exiting,
 }
 
 /// Returns after an increment that started while `is_done` held. Fails once the increments have
 /// failed for `--progress-timeout`, so that a running process means a current archive.
 async fn archive_until(
     args: &BackupArgs,
+    schedule: &Schedule,
     backup: &mut BackupWriter,
     is_done: impl Fn() -> bool,
-    is_exiting: bool,
+    phase: Phase,
 ) -> Result<IncrementSummary> {
     let mut first_failure_start = None;
     loop {
         let (is_last, start) = (is_done(), Instant::now());
-        match backup.write_increment(is_exiting).await {
+        match backup.write_increment(phase == Phase::Exiting).await {
             Ok(summary) if is_last => return Ok(summary),
-            Ok(_) => first_failure_start = None,
+            Ok(_) => {
+                first_failure_start = None;
+                if phase == Phase::Steady && schedule.is_urgent() {
+                    backup.progress.request_report();
+                }
+            }
             Err(error) => {
                 let timeout = args.progress_timeout;
                 if first_failure_start.get_or_insert(start).elapsed() >= timeout {
@@ -297,6 +330,6 @@ async fn archive_until(
             Some(_) => args.archive_interval.min(MAX_RETRY_INTERVAL),
             None => args.archive_interval,
         };
-        sleep(interval.saturating_sub(start.elapsed())).await;
+        schedule.wait_for_next_upload(start, interval).await;
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use crate::catalog::{find_latest_path, list_backup_names, list_backup_paths};
+use crate::catalog::{Backup, find_latest_path, list_backup_names, list_backup_paths};
 use crate::format::{OBJECT_DIRECTORIES, is_object_name, parse_backup_name};
 use crate::location::Location;
 use crate::reader::Source;
@@ -22,16 +22,26 @@ pub async fn delete_old_backups(
     current_name: &str,
     retention: Duration,
 ) -> Result<()> {
-    let now_ms = *source.read_clock().await?.start();
+    let Some(now_ms) = source.read_undisputed_time_ms().await? else {
+        tracing::warn!("--retention deletes nothing while the clocks of two zones are tied");
+        return Ok(());
+    };
     let is_older = |time_ms: u64, age| Duration::from_millis(now_ms.saturating_sub(time_ms)) > age;
     for name in list_backup_names(location).await? {
         if *name >= *current_name {
             break;
         }
         let is_obsolete = match find_latest_path(location, &name).await {
-            Ok(Some((_, last))) => {
-                last.cluster_id == source.cluster_id.0 && is_older(last.start_ms, retention)
+            Ok(Some((_, last))) if last.cluster_id != source.cluster_id.0 => false,
+            // A slow clock may have dated its end.
+            Ok(Some((path, last))) if last.is_time_disputed => {
+                let backup = Backup::load(location, path).await.ok().flatten();
+                backup.filter(|backup| backup.damage.is_none()).is_some_and(|backup| {
+                    let time_ms = backup.get_last_undisputed_time().unwrap_or(0);
+                    is_older(time_ms.max(last.start_ms), retention)
+                })
             }
+            Ok(Some((_, last))) => is_older(last.start_ms, retention),
             Ok(None) => is_older(
                 find_last_write_ms(location, &name).await?,
                 retention.max(MIN_INCOMPLETE_AGE),

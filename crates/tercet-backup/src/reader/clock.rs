@@ -48,6 +48,13 @@ impl Source {
         }
     }
 
+    /// A lower bound of the cluster's time, or `None` if that is disputed.
+    pub async fn read_undisputed_time_ms(&self) -> Result<Option<u64>> {
+        let dispute_count = self.dispute_count.load(Relaxed);
+        let time_ms = *self.read_clock().await?.start();
+        Ok((self.dispute_count.load(Relaxed) == dispute_count).then_some(time_ms))
+    }
+
     /// Finds the disputes between rare increments, and during slow ones.
     pub async fn watch_clocks(self) {
         loop {

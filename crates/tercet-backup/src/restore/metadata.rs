@@ -67,7 +67,7 @@ pub(super) async fn restore_metadata(
         }
         if is_replaced {
             let mut value = convert_value(key, value)?;
-            let now_ms = *source.read_clock().await?.start();
+            let now_ms = source.read_undisputed_time_ms().await?.unwrap_or(0);
             change_times.append_suffix(
                 &mut value,
                 now_ms,
@@ -83,7 +83,7 @@ pub(super) async fn restore_metadata(
     }
     ensure!(
         gaps.is_empty(),
-        "the backup command missed several changes of {}. The cluster keeps its own value, and all keys are restored; a --time outside that span restores both",
+        "the backup command could not date a change or missed several changes of {}. The cluster keeps its own value, and all keys are restored; a --time outside that span restores both",
         gaps.join(", and of ")
     );
     Ok(())

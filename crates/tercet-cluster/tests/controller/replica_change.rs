@@ -222,6 +222,26 @@ fn third_drain_waits_for_a_silent_backup_only_until_its_timeout() {
 }
 
 #[test]
+fn third_drain_waits_for_a_backup_that_repeats_its_report() {
+    let mut cluster = MockCluster::start(3, 6);
+    report_backup(&mut cluster, true);
+    let nodes = cluster.get_placement(0).replicas;
+    for node in nodes {
+        cluster.set_draining(node, true).unwrap();
+    }
+    for _ in 0..6 {
+        cluster.run_for(30 * SECOND);
+        assert!(nodes.iter().any(|node| cluster.get_placement(0).replicas.contains(node)));
+        let key = BackupStatus::METADATA_KEY.to_owned();
+        let entry = cluster.get_topology().metadata[&key].clone();
+        let (expected_revision, revision) = (Some(entry.revision), entry.revision + 1);
+        let value = Some(entry.value.clone());
+        let command = ClientCommand::SwapMetadata { key, expected_revision, revision, value };
+        cluster.execute_command(command).unwrap();
+    }
+}
+
+#[test]
 fn new_leader_keeps_the_last_old_replica_until_the_backup_has_passed() {
     let mut cluster = MockCluster::start(3, 6);
     report_backup(&mut cluster, true);

@@ -28,11 +28,12 @@ pub fn read_storage_time_ms(
     offset.map_or(0, |offset| read_clocks().resolve_wall_clock_ms(offset.min_ms))
 }
 
-/// The time that a record would carry, or 0 if no slot's replicas have answered.
+/// The time that a record would carry, or 0 if it is disputed or no slot's replicas have answered.
 pub fn read_timestamp_ms(topology: &Topology) -> u64 {
     let (clocks, mut placements) = (STORAGE_CLOCKS.lock(), topology.slots.ranges().iter());
     let offset =
         placements.find_map(|(_, placement)| clocks.find_median_offset(placement.replicas));
+    let offset = offset.filter(|offset| !offset.is_disputed());
     offset.map_or(0, |offset| offset.compute_timestamp_ms(read_clocks()))
 }
 

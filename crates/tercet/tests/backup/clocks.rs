@@ -8,6 +8,7 @@ use std::time::Duration;
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, ShiftedClock, wait_until};
 
 use crate::continuous::{Archiver, assert_counters_equal, increment_counters};
+use crate::metadata::{load_library, wait_for_library};
 use crate::support::*;
 
 const DAY_MS: i64 = 24 * 3600 * 1000;
@@ -171,6 +172,17 @@ fn write_without_third_zone(cluster: &mut Cluster) -> String {
     time
 }
 
+/// Stops it once it has continued the first backup.
+fn run_second_archiver(cluster: &mut Cluster) -> Archiver {
+    let archiver = Archiver::start(cluster, "1h");
+    wait_until("a time range of each backup", DEFAULT_TIMEOUT, || {
+        let listing = cluster.run_command(&["list-backups", &archiver.location]);
+        listing.split("all writes before").filter(|lines| lines.contains("--time")).count() == 2
+    });
+    archiver.stop(cluster);
+    archiver
+}
+
 #[test]
 fn restore_refuses_a_time_that_was_disputed_while_no_backup_command_ran() {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
@@ -178,12 +190,7 @@ fn restore_refuses_a_time_that_was_disputed_while_no_backup_command_ran() {
     Archiver::start(&mut cluster, "1h").stop(&mut cluster);
     let time = write_without_third_zone(&mut cluster);
     clock.set_offsets(0, 0);
-    let archiver = Archiver::start(&mut cluster, "1h");
-    wait_until("a time range of each backup", DEFAULT_TIMEOUT, || {
-        let listing = cluster.run_command(&["list-backups", &archiver.location]);
-        listing.split("all writes before").filter(|lines| lines.contains("--time")).count() == 2
-    });
-    archiver.stop(&mut cluster);
+    let archiver = run_second_archiver(&mut cluster);
     let restore = ["restore", &archiver.location, "--overwrite", "--time", &time];
     assert_fails_with(cluster.build_command(&restore), "no complete backup that covers");
 }
@@ -222,4 +229,73 @@ fn restore_refuses_a_disputed_time_between_two_uploads() {
     archiver.stop(&mut cluster);
     let restore = ["restore", &location, "--overwrite", "--time", &time];
     assert_fails_with(cluster.build_command(&restore), "no complete backup that covers");
+}
+
+#[test]
+fn restore_refuses_a_library_whose_time_was_disputed_while_no_backup_command_ran() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let clock = shift_clocks(&mut cluster, "b", &[Role::Storage, Role::Controller], -DAY_MS);
+    load_library(&mut cluster.connect(), 1);
+    Archiver::start(&mut cluster, "1h").stop(&mut cluster);
+    let time = capture_time();
+    cluster.kill_nodes(&cluster.find_nodes_in_zone("c"));
+    cluster.restart(cluster.find_nodes(Role::Compute)[0]);
+    let mut client = cluster.connect();
+    client.call_until_success(["GET", "key"]);
+    load_library(&mut client, 2);
+    clock.set_offsets(0, 0);
+    let archiver = run_second_archiver(&mut cluster);
+    let restore = ["restore", &archiver.location, "--overwrite", "--time", &time];
+    assert_fails_with(cluster.build_command(&restore), "could not date a change");
+}
+
+fn check_library_keeps_its_order_in_a_dispute(offset_ms: i64) {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let clock = shift_clocks(&mut cluster, "b", &[Role::Storage, Role::Controller], offset_ms);
+    let mut client = cluster.connect();
+    load_library(&mut client, 1);
+    let archiver = Archiver::start_with_environment(&mut cluster, &[], &clock.get_environment());
+    let earlier_time = capture_time();
+    archiver.wait_for_time(&cluster, &earlier_time);
+    cluster.kill_nodes(&cluster.find_nodes_in_zone("c"));
+    load_library(&mut client, 2);
+    let mut count_disputes =
+        || cluster.processes_mut().read_log("backup").matches("zones disagree").count();
+    let initial_count = count_disputes();
+    wait_until("disputed increments", DEFAULT_TIMEOUT, || count_disputes() > initial_count + 2);
+    clock.set_offsets(0, 0);
+    archiver.wait_for_time_ranges(&cluster, 2);
+    let later_time = capture_time();
+    archiver.stop(&mut cluster);
+    for (time, version) in [(earlier_time, 1), (later_time, 2)] {
+        cluster.run_command(&["restore", &archiver.location, "--overwrite", "--time", &time]);
+        wait_for_library(&mut client, version);
+    }
+}
+
+#[test]
+fn archiver_in_a_slow_zone_misdates_no_library_in_a_dispute() {
+    check_library_keeps_its_order_in_a_dispute(-DAY_MS);
+}
+
+#[test]
+fn archiver_in_a_fast_zone_misdates_no_library_in_a_dispute() {
+    check_library_keeps_its_order_in_a_dispute(DAY_MS);
+}
+
+#[test]
+fn retention_deletes_nothing_by_a_disputed_time() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let clock = shift_clocks(&mut cluster, "b", &[Role::Storage, Role::Controller], -DAY_MS);
+    let archiver = Archiver::start_with_environment(&mut cluster, &[], &clock.get_environment());
+    cluster.kill_nodes(&cluster.find_nodes_in_zone("c"));
+    archiver.stop(&mut cluster);
+    // First the current time is wrong, and then only that of the archiver's last increment.
+    for (offset_ms, expected_count) in [(DAY_MS, 2), (0, 3)] {
+        clock.set_offsets(offset_ms, 0);
+        let mut backup =
+            cluster.build_command(&["backup", &archiver.location, "--retention", "1h"]);
+        assert!(backup.envs(clock.get_environment()).status().unwrap().success());
+        assert_eq!(std::fs::read_dir(&archiver.location).unwrap().count(), expected_count);
+    }
 }

@@ -37,6 +37,16 @@ impl Archiver {
         archiver
     }
 
+    /// Returns after the last upload that is due within an hour, and the first report.
+    pub fn start_with_long_interval(cluster: &mut Cluster) -> Self {
+        let location = cluster.directory().join("backups").display().to_string();
+        let arguments = ["backup", &location, "--continuous", "--archive-interval", "1h"];
+        let archiver = Self::spawn(cluster, &arguments, &[]);
+        archiver.wait_for_time_ranges(cluster, 1);
+        archiver.wait_for_report(cluster);
+        archiver
+    }
+
     /// Returns after the snapshot. The second of `arguments` is the location.
     pub fn spawn(
         cluster: &mut Cluster,
@@ -54,6 +64,14 @@ impl Archiver {
 
     pub fn wait_for_time_ranges(&self, cluster: &Cluster, range_count: usize) {
         self.wait_for_listing(cluster, "--time", range_count);
+    }
+
+    pub fn wait_for_time(&self, cluster: &Cluster, time: &str) {
+        wait_until(&format!("an increment after {time}"), DEFAULT_TIMEOUT, || {
+            let listing = cluster.run_command(&["list-backups", &self.location]);
+            let mut ranges = listing.lines().filter_map(|line| line.strip_prefix("  --time "));
+            ranges.any(|range| range.split_once(" to ").unwrap().1 > time)
+        });
     }
 
     pub fn wait_for_report(&self, cluster: &Cluster) {
@@ -279,11 +297,7 @@ fn archiving_continues_after_the_certificates_are_replaced() {
             fs::write(current.join(name), contents).unwrap();
         }
         (0..cluster.nodes().len()).for_each(|index| cluster.restart(index));
-        let time = capture_time();
-        wait_until("an increment after the restart", DEFAULT_TIMEOUT, || {
-            let listing = cluster.run_command(&["list-backups", &archiver.location]);
-            listing.lines().last().unwrap().split_once(" to ").unwrap().1 > time.as_str()
-        });
+        archiver.wait_for_time(&cluster, &capture_time());
     }
     archiver.stop(&mut cluster);
 }
@@ -321,4 +335,16 @@ fn snapshot_uses_every_slot_of_a_late_response() {
     let location = cluster.directory().join("backups").display().to_string();
     let arguments = ["backup", &location, "--continuous", "--archive-interval", "1us"];
     Archiver::spawn(&mut cluster, &arguments, &[]);
+}
+
+/// Otherwise the cluster stops keeping the log for it after 90 s.
+#[test]
+fn archiver_reports_between_uploads_even_after_a_later_single_backup() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let archiver = Archiver::start_with_long_interval(&mut cluster);
+    cluster.run_command(&["backup", &archiver.location]);
+    wait_until("the archiver's next report", DEFAULT_TIMEOUT, || {
+        let status = cluster.run_command(&["status", "--json"]).replace(' ', "");
+        status.contains(r#""is_continuous":true"#)
+    });
 }

@@ -10,7 +10,7 @@ use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, Role, wait_until};
 use crate::continuous::{Archiver, assert_counters_equal, increment_counters};
 use crate::support::*;
 
-fn load_library(client: &mut ClusterClient, version: i64) {
+pub fn load_library(client: &mut ClusterClient, version: i64) {
     let code = format!(
         "#!lua name=library\nredis.register_function('version', function() return {version} end)"
     );
@@ -111,7 +111,7 @@ fn load_library_and_capture_time(client: &mut ClusterClient, version: i64) -> St
     time
 }
 
-fn wait_for_library(client: &mut ClusterClient, version: i64) {
+pub fn wait_for_library(client: &mut ClusterClient, version: i64) {
     wait_until(&format!("library version {version}"), DEFAULT_TIMEOUT / 4, || {
         client.call(["FCALL", "version", "1", "key"]).as_integer() == Some(version)
     });

@@ -6,7 +6,9 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use rustix::process::Signal;
-use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, wait_until};
+use tercet_testkit::{
+    Cluster, Connection, DEFAULT_TIMEOUT, Role, expect_known_failure, wait_until,
+};
 
 use crate::continuous::Archiver;
 use crate::support::*;
@@ -161,32 +163,46 @@ fn restarted_archiver_does_not_continue_a_log_that_has_lost_its_last_record() {
     assert_fails_with(cluster.build_command(&restore), "no complete backup that covers");
 }
 
-/// The log is shorter than what a disk with space retains.
-fn check_full_disks_leave_no_gap(value_bytes: usize, file_prefix: &str, max_file_count: usize) {
-    let mut cluster =
-        Cluster::builder().compute_nodes(1).env("TERCET_MAX_DISK_USAGE", "128MiB").start();
-    let mut client = cluster.connect();
-    let archiver = Archiver::start(&mut cluster, "1h");
-    archiver.wait_for_report(&cluster);
-    // The disks fill between two uploads.
-    archiver.send_signal(Signal::STOP);
-    let mut value = vec![0; value_bytes];
+fn start_with_small_disks() -> Cluster {
+    Cluster::builder().compute_nodes(1).env("TERCET_MAX_DISK_USAGE", "128MiB").start()
+}
+
+fn fill_disks(cluster: &Cluster, value_bytes: usize) {
+    let (mut client, mut value) = (cluster.connect(), vec![0; value_bytes]);
     wait_until("DISKFULL", DEFAULT_TIMEOUT, || {
         rand::fill(&mut value[..]);
         let reply = client.call([&b"SET"[..], &value[..8], &value]);
         reply.as_error().is_some_and(|error| error.starts_with("DISKFULL"))
     });
+}
+
+fn count_files(cluster: &Cluster, node: usize, file_prefix: &str) -> usize {
+    let entries = fs::read_dir(cluster.node(node).data_dir.as_ref().unwrap()).unwrap();
+    let names = entries.map(|entry| entry.unwrap().file_name());
+    names.filter(|name| name.to_string_lossy().starts_with(file_prefix)).count()
+}
+
+/// Returns the archiver's log if that names a gap.
+fn stop_and_check_gaps(cluster: &mut Cluster, archiver: &Archiver) -> Result<(), String> {
+    archiver.stop(cluster);
+    let log = cluster.processes_mut().read_log("backup");
+    if log.contains("the backup has a gap") { Err(log) } else { Ok(()) }
+}
+
+/// The log is shorter than what a disk with space retains.
+fn check_full_disks_leave_no_gap(value_bytes: usize, file_prefix: &str, max_file_count: usize) {
+    let mut cluster = start_with_small_disks();
+    let archiver = Archiver::start(&mut cluster, "1h");
+    archiver.wait_for_report(&cluster);
+    // The disks fill between two uploads.
+    archiver.send_signal(Signal::STOP);
+    fill_disks(&cluster, value_bytes);
     thread::sleep(Duration::from_secs(2));
     archiver.send_signal(Signal::CONT);
-    let directory = cluster.node(cluster.find_nodes(Role::Storage)[0]).data_dir.clone().unwrap();
     wait_until("the release of the archived log", DEFAULT_TIMEOUT, || {
-        let names = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().file_name());
-        names.filter(|name| name.to_string_lossy().starts_with(file_prefix)).count()
-            <= max_file_count
+        count_files(&cluster, cluster.find_nodes(Role::Storage)[0], file_prefix) <= max_file_count
     });
-    archiver.stop(&mut cluster);
-    let log = cluster.processes_mut().read_log("backup");
-    assert!(!log.contains("the backup has a gap"), "{log}");
+    stop_and_check_gaps(&mut cluster, &archiver).unwrap();
 }
 
 #[test]
@@ -197,4 +213,35 @@ fn full_disks_leave_no_gap() {
 #[test]
 fn disks_full_of_record_files_leave_no_gap() {
     check_full_disks_leave_no_gap(3 << 20, "record-", 2);
+}
+
+#[test]
+fn full_disks_do_not_wait_for_a_long_archive_interval() {
+    let mut cluster = start_with_small_disks();
+    let archiver = Archiver::start_with_long_interval(&mut cluster);
+    fill_disks(&cluster, 256 << 10);
+    wait_until("the release of the archived log", DEFAULT_TIMEOUT, || {
+        count_files(&cluster, cluster.find_nodes(Role::Storage)[0], "wal-000000000000") == 0
+    });
+    stop_and_check_gaps(&mut cluster, &archiver).unwrap();
+}
+
+/// A lower `--max-disk-usage` takes the reserve, as other files would.
+#[test]
+fn exhausted_reserve_leaves_no_gap() {
+    let mut cluster =
+        Cluster::builder().compute_nodes(1).env("TERCET_MAX_DISK_USAGE", "160MiB").start();
+    let archiver = Archiver::start(&mut cluster, "1h");
+    archiver.wait_for_report(&cluster);
+    archiver.send_signal(Signal::STOP);
+    fill_disks(&cluster, 256 << 10);
+    for node in cluster.find_nodes(Role::Storage) {
+        cluster.node_mut(node).set_flag("--max-disk-usage", "1MiB");
+        cluster.restart(node);
+        wait_until("the release of the log", DEFAULT_TIMEOUT, || {
+            count_files(&cluster, node, "wal-000000000000") == 0
+        });
+    }
+    archiver.send_signal(Signal::CONT);
+    expect_known_failure(stop_and_check_gaps(&mut cluster, &archiver));
 }

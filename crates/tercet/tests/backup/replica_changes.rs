@@ -8,6 +8,18 @@ use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_for_value, wait_until}
 use crate::continuous::{Archiver, assert_counters_equal, increment_counters};
 use crate::support::*;
 
+fn add_storage_node(cluster: &mut Cluster, zone: &str) {
+    let index = cluster.add_node(Role::Storage, zone);
+    wait_until("the new node", DEFAULT_TIMEOUT, || {
+        cluster.read_log(index).contains("storage node started")
+    });
+}
+
+fn wait_for_drain(cluster: &mut Cluster, pid: u32) {
+    let get_status = || cluster.processes_mut().get_exit_status(pid);
+    assert!(wait_for_value("the drain", DEFAULT_TIMEOUT, get_status).success());
+}
+
 fn check_drains_leave_no_gap(zone_count: usize, changes_leader: bool) {
     let builder = Cluster::builder().compute_nodes(1).env("TERCET_MEMTABLE_SIZE", "1MiB");
     let mut cluster = builder.env("TERCET_MAX_RETAINED_WAL", "32MiB").start();
@@ -24,10 +36,7 @@ fn check_drains_leave_no_gap(zone_count: usize, changes_leader: bool) {
     let mut drain_pids = Vec::new();
     for index in cluster.find_nodes(Role::Storage).into_iter().take(zone_count) {
         let old_node = cluster.node(index).clone();
-        let new_index = cluster.add_node(Role::Storage, &old_node.zone);
-        wait_until("the new node", DEFAULT_TIMEOUT, || {
-            cluster.read_log(new_index).contains("storage node started")
-        });
+        add_storage_node(&mut cluster, &old_node.zone);
         if changes_leader && drain_pids.len() == 2 {
             let controllers = cluster.find_nodes(Role::Controller);
             cluster.kill_nodes(&controllers);
@@ -54,8 +63,7 @@ fn check_drains_leave_no_gap(zone_count: usize, changes_leader: bool) {
     std::thread::sleep(Duration::from_millis(700));
     cluster.resume(third_replica);
     for pid in drain_pids {
-        let get_status = || cluster.processes_mut().get_exit_status(pid);
-        assert!(wait_for_value("the drain", DEFAULT_TIMEOUT, get_status).success());
+        wait_for_drain(&mut cluster, pid);
     }
     archiver.stop(&mut cluster);
     cluster.run_command(&["restore", &archiver.location, "--overwrite", "--time", &time]);
@@ -75,4 +83,28 @@ fn drains_in_three_zones_leave_no_gap() {
 #[test]
 fn drains_in_three_zones_leave_no_gap_across_a_leader_change() {
     check_drains_leave_no_gap(3, true);
+}
+
+#[test]
+fn drains_in_three_zones_do_not_wait_for_a_long_archive_interval() {
+    let builder = Cluster::builder().compute_nodes(1).env("TERCET_MEMTABLE_SIZE", "1MiB");
+    let mut cluster = builder.env("TERCET_MAX_RETAINED_WAL", "32MiB").start();
+    let mut client = cluster.connect();
+    fill_log(&cluster);
+    let archiver = Archiver::start_with_long_interval(&mut cluster);
+    increment_counters(&mut client);
+    let time = capture_time();
+    increment_counters(&mut client);
+
+    cluster.run_command(&["freeze-moves"]);
+    for index in cluster.find_nodes(Role::Storage) {
+        let old_node = cluster.node(index).clone();
+        add_storage_node(&mut cluster, &old_node.zone);
+        let mut command = cluster.build_command(&["drain", &old_node.address]);
+        let pid = cluster.processes_mut().spawn(&mut command, "drain");
+        wait_for_drain(&mut cluster, pid);
+    }
+    archiver.stop(&mut cluster);
+    cluster.run_command(&["restore", &archiver.location, "--overwrite", "--time", &time]);
+    assert_counters_equal(&mut client, "1");
 }

@@ -99,6 +99,31 @@ fn resumed_export_does_not_replace_a_newer_file() {
     assert_eq!(call_all(&mut loaded, &["GET key"]), ["second".into()]);
 }
 
+/// Without the newer file, the check before the rename passes, as if the pause had followed it.
+#[test]
+fn rename_of_a_resumed_export_fails_after_a_newer_export() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let path = cluster.directory().join("output/export.rdb");
+    let first = start_paused_export(&mut cluster, &path);
+    first.cluster.run_command(&["export", "--format", "valkey", "--rdb", path.to_str().unwrap()]);
+    std::fs::remove_file(&path).unwrap();
+    first.send_signal(Signal::CONT);
+    first.assert_exit(1, "another export to that path");
+    assert!(!path.exists());
+}
+
+#[test]
+fn exports_to_two_paths_of_one_directory_can_overlap() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let [path, other_path] =
+        ["output/export.rdb.1", "output/export.rdb"].map(|name| cluster.directory().join(name));
+    let first = start_paused_export(&mut cluster, &path);
+    let other_path = other_path.to_str().unwrap();
+    first.cluster.run_command(&["export", "--format", "valkey", "--rdb", other_path]);
+    first.send_signal(Signal::CONT);
+    first.assert_exit(0, "Exported");
+}
+
 #[test]
 fn export_continues_after_a_write_and_a_storage_failure_between_its_steps() {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
