@@ -1,6 +1,6 @@
 //! Walks the command table with large keys: whatever is estimated to be cheap must be cheap.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
@@ -120,17 +120,16 @@ impl TestSlot {
         }
     }
 
-    /// Executes `command` as an event loop would, if it is estimated to be cheap. Returns its CPU time.
-    fn execute_inline(&mut self, command: &str) -> Option<Duration> {
+    /// Executes `command` as an event loop would, if it is estimated to be cheap. Returns whether it
+    /// is, and the event loop's CPU time.
+    fn execute_inline(&mut self, command: &str) -> (bool, Duration) {
         let (arguments, mut output) = (split_arguments(command), Vec::new());
         let spec = resolve_command(&arguments).unwrap_or_else(|error| panic!("{command}: {error}"));
         // These are freed on another thread.
         drop((self.table.take_garbage(), std::mem::take(&mut self.effects)));
         let start = read_cpu_time();
         if spec.estimate_cost(&self.table, self.now_ms, &arguments) > MAX_INLINE_COST {
-            let duration = read_cpu_time() - start;
-            assert!(duration < MAX_INLINE_TIME, "the estimate of {command} took {duration:?}");
-            return None;
+            return (false, read_cpu_time() - start);
         }
         let max_reply_bytes = if spec.is_pure_read() { MAX_INLINE_COST } else { usize::MAX };
         let reply = ReplyWriter::new(&mut output, Protocol::Resp2).with_limit(max_reply_bytes);
@@ -139,12 +138,13 @@ impl TestSlot {
         let duration = read_cpu_time() - start;
         assert!(output.len() <= MAX_INLINE_COST, "{command} replied with {} bytes", output.len());
         assert!(output.len() < 100 || !spec.has_short_reply(&arguments), "{command} returns data");
-        Some(duration)
+        (true, duration)
     }
 }
 
-fn walk_command_table(length: usize) {
-    let mut slot = TestSlot::new();
+/// Returns the commands that exceeded [`MAX_INLINE_TIME`].
+fn find_slow_commands(length: usize) -> BTreeMap<&'static str, Duration> {
+    let (mut slot, mut slow_commands) = (TestSlot::new(), BTreeMap::new());
     slot.get_reply("sadd small 7 8 9");
     slot.get_reply("setrange w 10000 v");
     slot.get_reply(&format!("setrange {{small}}7 {} v", 50 * length));
@@ -160,11 +160,25 @@ fn walk_command_table(length: usize) {
             slot.create_large_key(key, length);
         }
         slot.get_reply("del d");
-        let duration = slot.execute_inline(command);
-        assert!(duration.is_some() || !is_cheap, "{command} is estimated to be expensive");
-        assert!(duration < Some(MAX_INLINE_TIME), "{command} took {duration:?} on the event loop");
+        let (is_inline, duration) = slot.execute_inline(command);
+        assert!(is_inline || !is_cheap, "{command} is estimated to be expensive");
+        slow_commands.extend((duration >= MAX_INLINE_TIME).then_some((command, duration)));
     }
     assert_eq!(untested_names, BTreeSet::new(), "these commands need a case");
+    slow_commands
+}
+
+/// A page fault or a stolen CPU can make any one sample slow. Each walk repeats the same states, so
+/// an expensive command is slow in all of them.
+fn walk_command_table(length: usize) {
+    let mut slow_commands = find_slow_commands(length);
+    for _ in 0..2 {
+        if !slow_commands.is_empty() {
+            let repeated = find_slow_commands(length);
+            slow_commands.retain(|command, _| repeated.contains_key(command));
+        }
+    }
+    assert_eq!(slow_commands, BTreeMap::new(), "these commands block the event loop");
 }
 
 #[test]

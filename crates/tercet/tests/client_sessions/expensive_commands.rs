@@ -19,7 +19,26 @@ pub fn read_cpu_time(cluster: &Cluster, prefix: &str) -> Duration {
     threads.filter_map(read_time).reduce(|sum, time| sum + time).expect("a thread has the prefix")
 }
 
+/// A page fault or a stolen CPU can make any one sample slow, but work on the event loop makes its
+/// sample slow in every call of `measure_times`.
+#[track_caller]
+fn assert_cpu_times_below(limit: Duration, mut measure_times: impl FnMut() -> Vec<Duration>) {
+    let mut min_times = measure_times();
+    for _ in 0..2 {
+        if min_times.iter().any(|&time| time >= limit) {
+            min_times.iter_mut().zip(measure_times()).for_each(|(min, time)| *min = time.min(*min));
+        }
+    }
+    assert!(min_times.iter().all(|&time| time < limit), "{min_times:?} exceed {limit:?}");
+}
+
 fn run_expensive_commands(length: usize) {
+    // Each time is the sum of all turns, including those that send the record.
+    let limit = Duration::from_nanos(25) * length as u32;
+    assert_cpu_times_below(limit, || measure_expensive_commands(length));
+}
+
+fn measure_expensive_commands(length: usize) -> Vec<Duration> {
     let cluster = configure_single_node().threads(1).start();
     let [mut client, mut other] = [(); 2].map(|()| Client::connect_to_first(&cluster));
     for start in (0..length).step_by(10_000) {
@@ -28,7 +47,7 @@ fn run_expensive_commands(length: usize) {
         let request = Vec::from_iter(["ZADD".into(), "{t}z".into()].into_iter().chain(elements));
         assert_eq!(client.0.call(request).as_integer(), Some(10_000));
     }
-    let last_offset = 20 * length;
+    let (last_offset, mut durations) = (20 * length, Vec::new());
     for command in [
         "ZRANGE {t}z 0 -1 WITHSCORES",
         "ZRANGEBYLEX {t}z - [a",
@@ -48,11 +67,11 @@ fn run_expensive_commands(length: usize) {
         client.assert_received("1");
         let duration = read_cpu_time(&cluster, "event-loop") - start_time;
         println!("{command}: {duration:?}");
-        // This is the sum of all turns, including those that send the record.
-        assert!(duration < Duration::from_nanos(25) * length as u32);
+        durations.push(duration);
     }
     client.assert_replies("EXISTS {t}z\nSTRLEN {t}s", &format!("0 | {}", last_offset + 1));
     assert_eq!(client.read_info_counter("total_error_replies"), 0);
+    durations
 }
 
 #[test]
@@ -68,6 +87,10 @@ fn event_loop_stays_free_with_ten_million_members() {
 
 #[test]
 fn event_loop_compiles_no_long_script_and_loads_no_library() {
+    assert_cpu_times_below(Duration::from_millis(5), || vec![measure_first_function_call()]);
+}
+
+fn measure_first_function_call() -> Duration {
     let cluster = configure_single_node().threads(1).start();
     let mut client = Client::connect_to_first(&cluster);
     let statements = format!("local x = 0 {}", "x = x + 1 ".repeat(300_000));
@@ -78,13 +101,13 @@ fn event_loop_compiles_no_long_script_and_loads_no_library() {
     let start_time = read_cpu_time(&cluster, "event-loop");
     assert_eq!(client.0.call(["FCALL", "count", "0"]).as_integer(), Some(300_000));
     let call_time = read_cpu_time(&cluster, "event-loop") - start_time;
-    assert!(call_time < Duration::from_millis(5), "{call_time:?}");
 
     let script = format!("{statements} return x");
     assert_eq!(client.0.call(["EVAL", &script, "0"]).as_integer(), Some(300_000));
     let digest = client.0.call(["SCRIPT", "LOAD", &format!("{script} + 1")]);
     let reply = client.0.call(["EVALSHA", digest.as_str().unwrap(), "0"]);
     assert_eq!(reply.as_integer(), Some(300_001));
+    call_time
 }
 
 #[test]
