@@ -51,6 +51,8 @@ pub(crate) struct Watches {
     flag: WatchFlag,
     /// The WATCH commands that added a key.
     commands: Vec<OwnedCommand>,
+    /// No watched key or field expires earlier, because a change of a deadline sets `flag`.
+    min_deadline_ms: Option<u64>,
     pub size_bytes: usize,
 }
 
@@ -68,7 +70,12 @@ impl Watches {
     fn expire_keys(&self, execution: &mut Execution) {
         let slot = execution.get_slot();
         for command in self.commands.iter().filter(|command| command.slot == slot) {
-            if !execution.expire_keys(&command.get_arguments()[1..]) {
+            // A key can be evicted again while the transaction's other keys are fetched.
+            if !execution.expire_keys(&command.get_arguments()[1..])
+                && self.min_deadline_ms.is_some_and(|deadline_ms| {
+                    deadline_ms <= execution.with_transaction(|transaction| transaction.now_ms())
+                })
+            {
                 self.flag.store(true, Relaxed);
             }
         }
@@ -180,6 +187,8 @@ impl ServerContext<'_> {
         let mut has_new_key = false;
         for key in &arguments[1..] {
             has_new_key |= self.execution.get_observers().add_watch(key, &watches.flag);
+            let deadline_ms = self.execution.get_locked_slot().table.find_min_deadline_ms(key);
+            watches.min_deadline_ms = watches.min_deadline_ms.into_iter().chain(deadline_ms).min();
         }
         if has_new_key {
             let command = OwnedCommand::new(spec, self.execution.get_slot(), arguments);

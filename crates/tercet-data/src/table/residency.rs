@@ -12,11 +12,11 @@ use hashbrown::HashTable;
 use super::fingerprints::State;
 use super::partial::MemberState;
 use super::unnamed::UnnamedKeys;
-use super::{LoadedKey, SlotTable};
-use crate::KeyHasher;
+use super::{Footprint, LoadedKey, SlotTable};
 use crate::effect::{Effect, EffectError, Opcode};
 use crate::entry::Entry;
 use crate::hash_index::Position;
+use crate::{KeyHasher, ValueType};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Residency {
@@ -123,6 +123,16 @@ impl SlotTable {
                 Residency::Resident
             }
             _ => Residency::Missing,
+        }
+    }
+
+    /// A lower bound of the deadlines of `key` and its fields, or `None` if they have none.
+    pub fn find_min_deadline_ms(&self, key: &[u8]) -> Option<u64> {
+        match (self.get_residency(key), self.get_value_type(key)) {
+            (Residency::Missing, _) | (Residency::Partial, Some(ValueType::Hash)) => Some(0),
+            _ => {
+                Footprint::measure(self.get_entry(self.hasher.hash_key(key), key)?).next_deadline_ms
+            }
         }
     }
 

@@ -187,11 +187,6 @@ fn restores_a_hash_above_the_memory_limit() {
     let location = cluster.directory().join("backups").display().to_string();
     cluster.run_command(&["backup", &location]);
     call_all(&mut client, &["FLUSHALL", "CONFIG SET maxmemory 24mb"]);
-    let output = cluster.build_command(&["restore", &location, "--key", "hash"]).output().unwrap();
-    let message = String::from_utf8_lossy(&output.stderr);
-    if !output.status.success() {
-        assert!(message.contains("WATCH aborted the transaction"), "{message}");
-        return tercet_testkit::allow_known_failure(Err(message.into_owned()));
-    }
+    cluster.run_command(&["restore", &location, "--key", "hash"]);
     assert_eq!(call_all(&mut client, &["HLEN hash"]), [40_000.into()]);
 }

@@ -1,9 +1,10 @@
 //! WATCH, where the transaction does not simply lock the watched slot.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use tercet_testkit::{Cluster, Value};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Value, wait_until};
 
+use crate::large_keys::fill_key;
 use crate::support::{Client, drain_owner, start_single_node};
 
 #[test]
@@ -94,4 +95,27 @@ fn further_watch_of_a_moved_slot_is_redirected() {
     client.assert_replies("WATCH k", "+OK");
     drain_owner(&cluster, "k");
     client.assert_replies("WATCH k\nGET k", "-MOVED... | -MOVED...");
+}
+
+/// EXEC's first keys are evicted again while it fetches the others.
+#[test]
+fn eviction_fails_a_watch_only_after_a_deadline() {
+    let cluster = start_single_node();
+    let [mut unchanged, mut expiring] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    fill_key(&mut unchanged, "{t}", 7000, "'SET', key .. n, value, 'EX', 9000");
+    let watch = format!("WATCH{}", String::from_iter((1..=7000).map(|n| format!(" {{t}}{n}"))));
+    unchanged.assert_replies(&watch, "+OK");
+    expiring.assert_replies(&watch, "+OK");
+    expiring.assert_replies("SET {t}short 1 PX 4000\nWATCH {t}short", "+OK | +OK");
+    let deadline = Instant::now() + Duration::from_millis(4100);
+    unchanged.assert_replies("CONFIG SET maxmemory 200000", "+OK");
+    wait_until("the eviction", DEFAULT_TIMEOUT, || {
+        unchanged.read_info_counter("used_memory_dataset") < 1_000_000
+    });
+    for client in [&mut unchanged, &mut expiring] {
+        client.0.set_timeout(DEFAULT_TIMEOUT);
+    }
+    unchanged.assert_replies("MULTI\nSTRLEN {t}1\nEXEC", "+OK | +QUEUED | [1000]");
+    std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
+    expiring.assert_replies("MULTI\nSTRLEN {t}1\nEXEC", "+OK | +QUEUED | null");
 }
