@@ -5,7 +5,7 @@
 - **Cause:** every access started a load, whose result was evicted at once, before a refused command was repeated.
 - **Fix:** commands on members start no load of such a key. The fetched members, also absent ones, count towards the limit and can be evicted. A hash is searched for field deadlines as a stream, and loaded only if it has one. A command on the whole key waits for its load, as for any key of over a quarter of the limit that was evicted within 10 s of its last load. The same run had no load and a peak of 113 MB, and every HLEN succeeded.
 - **Second fix:** only a second fetch made the members evictable, so one large HMGET could leave the node refusing writes. Independent testing of the fix (model-run) found that. Test: `first_fetch_from_an_oversized_hash_is_evicted`.
-- **Third fix:** HMGET of 500 fields got TRYAGAIN for over 12 s, because storage refused part of each burst of fetches. Independent testing (model-run) found that. A command now has 8 in flight per key. Test: `many_fields_of_a_flushed_oversized_hash_are_not_refused`.
+- **Third fix:** HMGET of 500 fields got TRYAGAIN for over 12 s, because storage refused part of each burst of fetches. Independent testing (model-run) found that. A command now has 8 in flight per key. Tests: `many_fields_of_a_flushed_oversized_hash_are_not_refused`, which depends on the disk, and `fields_of_an_oversized_hash_are_fetched_a_few_at_a_time`.
 - **Rejected:** keeping the key resident for the retry would evict all other keys, and refuse writes with OOM meanwhile.
 - **Tests:** `one_field_of_an_oversized_hash_is_read_within_the_limit`, `fetched_fields_of_an_oversized_hash_are_evicted`, `command_on_a_whole_oversized_key_is_not_refused`.
 - **Cost:** a command on the whole key delays its connection for the load, up to 60 s.

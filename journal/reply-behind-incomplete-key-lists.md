@@ -9,4 +9,5 @@
   use. The release wakes the waiters. The memory bound is unchanged.
 - **Test.** `large_reply_does_not_wait_for_the_incomplete_key_lists_of_stalled_clients`. On real processes the GET took over 8 s in 8 of 8 runs before, and 0.1 s after.
 - **Rejected:** a lower threshold for KEYS and SCAN, which would serialize them when no client is stalled.
-- **Remains:** a large KEYS or SCAN reply still waits for the whole queue.
+- **Remains:** a large KEYS or SCAN reply still waits for the whole queue: `large_key_list_does_not_wait_for_those_of_stalled_clients`.
+  A node learns that a client does not read only once its reply is complete, so it cannot tell which waiter to prefer.

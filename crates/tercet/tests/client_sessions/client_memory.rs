@@ -87,19 +87,39 @@ fn clients_that_do_not_read_the_replies_of_keys() {
     node.assert_bounded();
 }
 
-#[test]
-fn large_reply_does_not_wait_for_the_incomplete_key_lists_of_stalled_clients() {
+fn count_clients(client: &mut Client) -> usize {
+    client.read_info_counter("connected_clients") as usize
+}
+
+fn start_with_stalled_listings() -> (Node, Vec<TcpStream>) {
     let mut node = Node::start();
     node.add_long_keys();
     // Listings that start together each reserve a part of the budget, and then wait for the rest.
-    let _streams = node.send_without_reading(b"BLPOP start 0\nKEYS *\n");
+    let streams = node.send_without_reading(b"BLPOP start 0\nKEYS *\n");
     node.client.wait_for_blocked_clients(CONNECTION_COUNT);
     node.client.call(&format!("RPUSH start{}", " x".repeat(CONNECTION_COUNT)));
-    let count_clients =
-        |client: &mut Client| client.read_info_counter("connected_clients") as usize;
     wait_until("stalled connections are closed", DEFAULT_TIMEOUT, || {
         count_clients(&mut node.client) < CONNECTION_COUNT
     });
+    (node, streams)
+}
+
+#[test]
+fn large_key_list_does_not_wait_for_those_of_stalled_clients() {
+    let (mut node, _streams) = start_with_stalled_listings();
+    node.client.0.set_timeout(Duration::from_secs(10));
+    node.client.send("KEYS *x*");
+    let result = node.client.0.receive().map(|reply| {
+        assert_eq!(reply.as_array().map(<[_]>::len), Some(4000), "{:?}", reply.as_error());
+    });
+    tercet_testkit::allow_known_failure(
+        result.map_err(|error| format!("KEYS got no reply: {error}")),
+    );
+}
+
+#[test]
+fn large_reply_does_not_wait_for_the_incomplete_key_lists_of_stalled_clients() {
+    let (mut node, _streams) = start_with_stalled_listings();
     node.assert_bounded();
     let client_count = count_clients(&mut node.client);
     assert!(

@@ -1,6 +1,6 @@
 //! The memory of a compute node stays near `--max-memory` while it loads, fetches and evicts keys.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, allow_known_failure, wait_until};
 
@@ -154,6 +154,25 @@ fn many_fields_of_a_flushed_oversized_hash_are_not_refused() {
             scope.spawn(move || read_fields(client));
         }
     });
+}
+
+/// Whether storage refuses a burst depends on its disk, so this measures the burst itself.
+#[test]
+fn fields_of_an_oversized_hash_are_fetched_a_few_at_a_time() {
+    let (cluster, mut client) = start_with_oversized_hash("2GB");
+    client.0.set_timeout(DEFAULT_TIMEOUT);
+    client.wait_for_reply("HSTRLEN {t}h 1", "1000");
+    let read_fetch_seconds = || -> f64 {
+        let text = cluster.node(cluster.find_nodes(Role::Compute)[0]).fetch_path("/metrics");
+        let prefix = "tercet_compute_fetch_duration_seconds_sum ";
+        text.lines().find_map(|line| line.strip_prefix(prefix)?.parse().ok()).unwrap()
+    };
+    let command = format!("HMGET {{t}}h{}", String::from_iter((2..1000).map(|n| format!(" {n}"))));
+    let (start_time, old_seconds) = (Instant::now(), read_fetch_seconds());
+    wait_until("the fetch", DEFAULT_TIMEOUT, || client.call(&command).as_array().is_some());
+    // Little's law.
+    let mean_count = (read_fetch_seconds() - old_seconds) / start_time.elapsed().as_secs_f64();
+    assert!(mean_count < 16.0, "{mean_count} fetches were in flight on average");
 }
 
 #[test]
