@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 
 mod clocks;
+mod digest_relay;
 mod discovery;
 mod session;
 
@@ -20,6 +21,7 @@ use tercet_net::Network;
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub use crate::clocks::read_controller_clocks;
+pub use crate::digest_relay::DigestRelay;
 use crate::session::{PendingRequest, Report, SessionDriver};
 
 /// A handle to a background task that follows the controller leader. Cheap to clone, and usable

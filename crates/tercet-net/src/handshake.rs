@@ -49,6 +49,8 @@ pub enum Service {
     MetadataQuery,
     /// Reads the topology of a compute node, for one that reaches no controller.
     TopologyQuery,
+    /// A reader sends the ID of a storage node's peer, and then relays that node's `Read` requests to it.
+    DigestRelay,
 }
 
 /// The caller's description of itself. It is not authenticated. An admin command has an empty

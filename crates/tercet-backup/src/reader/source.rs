@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tercet_cluster::{ClusterId, Topology};
-use tercet_controller_client::ControllerClient;
+use tercet_controller_client::{ControllerClient, DigestRelay};
 use tercet_loader::Retry;
 use tercet_log::message::{
     ReadClass, ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadTarget,
@@ -31,6 +31,7 @@ const FAILURE_RETENTION: Duration = Duration::from_secs(30);
 pub struct Source {
     pub network: Network,
     pub controller: ControllerClient,
+    pub digest_relay: DigestRelay,
     pub cluster_id: ClusterId,
     /// How long to retry a slot that no replica serves.
     pub retry_timeout: Duration,
@@ -56,6 +57,7 @@ pub struct ItemStream {
     items: std::vec::IntoIter<ReadItem>,
     is_last: bool,
     node: NodeId,
+    digest_relay: DigestRelay,
     /// `None` if the node was already down at the start of the request.
     topology: Option<watch::Receiver<Arc<Topology>>>,
 }
@@ -80,7 +82,7 @@ impl ItemStream {
             };
             (self.items, self.is_last) = (response.items.into_iter(), response.is_last);
         }
-        Ok(self.items.next())
+        Ok(self.items.next().inspect(|item| self.digest_relay.handle_item(self.node, item)))
     }
 }
 
@@ -88,6 +90,7 @@ impl Source {
     pub fn new(network: Network, controller: ControllerClient) -> Self {
         let cluster_id = controller.get_topology().cluster_id;
         Self {
+            digest_relay: DigestRelay::new(network.clone(), controller.clone()),
             network,
             controller,
             cluster_id,
@@ -175,6 +178,7 @@ impl Source {
             result.with_context(|| format!("cannot connect to storage node {address}"))?;
         let is_up = !topology.storage_nodes[&node].is_down;
         let topology = is_up.then(|| self.controller.watch_topology());
-        Ok(ItemStream { connection, items: Vec::new().into_iter(), is_last: false, node, topology })
+        let (items, digest_relay) = (Vec::new().into_iter(), self.digest_relay.clone());
+        Ok(ItemStream { connection, items, is_last: false, node, digest_relay, topology })
     }
 }

@@ -25,7 +25,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
-use tercet_controller_client::ControllerClient;
+use tercet_controller_client::{ControllerClient, DigestRelay};
 use tercet_data::SlotTable;
 use tercet_log::message::ReadTarget;
 use tercet_log::{NodeId, SLOT_COUNT, Slot, SlotRange};
@@ -111,6 +111,7 @@ impl ResidencyManager {
             (Metrics::register(registry), config.ownership.max_load_rate.as_u64());
         let memory = MemoryBudget::new(config.ownership.max_memory.map(|size| size.as_u64()))?;
         let reader = StorageReader {
+            digest_relay: DigestRelay::new(network.clone(), controller.clone()),
             network,
             controller,
             zone: config.node.zone.clone(),

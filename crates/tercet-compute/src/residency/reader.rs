@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tercet_cluster::Topology;
-use tercet_controller_client::ControllerClient;
+use tercet_controller_client::{ControllerClient, DigestRelay};
 use tercet_data::KeyHasher;
 use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadRequest, ReadResponse};
 use tercet_log::{NodeId, REPLICA_COUNT, Slot, Time};
@@ -30,6 +30,7 @@ const MAX_IDLE_CONNECTIONS_PER_NODE: usize = 8;
 pub(super) struct StorageReader {
     pub network: Network,
     pub controller: ControllerClient,
+    pub digest_relay: DigestRelay,
     pub zone: String,
     pub received_bytes: Counter,
     pub pacer: Mutex<Pacer>,
@@ -186,7 +187,10 @@ impl ReadStream {
             }
             (self.items, self.is_complete) = (response.items.into_iter(), response.is_last);
         }
-        Ok(self.items.next())
+        Ok(self
+            .items
+            .next()
+            .inspect(|item| self.reader.digest_relay.handle_item(self.storage_node, item)))
     }
 
     /// Waits until the stream has a grant. Returns the number of new ones.

@@ -162,6 +162,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     listener.set_runtime(Service::Append, server.append_runtime.clone());
     listener.set_runtime(Service::Copy, server.copy_runtime.clone());
     listener.set_runtime(Service::Read, server.read_runtime.clone());
+    listener.set_runtime(Service::DigestRelay, server.read_runtime.clone());
     listener.set_runtime(Service::UrgentRead, server.urgent_read_runtime.clone());
     listener.set_runtime(Service::StorageControl, server.read_runtime.clone());
     background::spawn_threads(&server)?;
@@ -226,7 +227,9 @@ async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
         let (preamble, connection) = listener.accept().await;
         let runtime = match preamble.service {
             Service::Append => server.append_runtime.clone(),
-            Service::Read | Service::StorageControl => server.read_runtime.clone(),
+            Service::Read | Service::StorageControl | Service::DigestRelay => {
+                server.read_runtime.clone()
+            }
             Service::UrgentRead => server.urgent_read_runtime.clone(),
             Service::Copy => server.copy_runtime.clone(),
             _ => Handle::current(),
@@ -240,6 +243,7 @@ async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
                     read::serve_connection(&server, preamble.service, connection).await
                 }
                 Service::StorageControl => control::serve_connection(&server, connection).await,
+                Service::DigestRelay => peer_reader::accept_relay(&server, connection).await,
                 _ => Err(anyhow::anyhow!("a storage node does not provide this service")),
             };
             match result {

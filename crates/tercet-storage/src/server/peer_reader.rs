@@ -1,6 +1,6 @@
 //! The connections on which peers confirm this node's scans.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -28,14 +28,40 @@ const HEDGE_DELAYS: [Duration; 3] =
 const MAX_REPLICATION_DELAY: Duration = Duration::from_millis(50);
 /// A peer that has exceeded that time is asked last for this long.
 const SLOW_PEER_DURATION: Duration = Duration::from_secs(30);
+/// The time in which a reader is expected to replace a relay that a stream has taken.
+const RELAY_REPLACEMENT_TIMEOUT: Duration = Duration::from_millis(100);
+const RELAY_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(super) struct PeerLink {
     /// Of the last request for the peer's lag, which waits for its disk. From [`PEER_TIMEOUT`] on,
-    /// the peer is asked for digests only if the other is down.
+    /// the peer is asked for digests only through a relay, or if the other is down.
     pub latency: Duration,
     timeout_time: Option<Instant>,
     idle_connections: Vec<Connection>,
+    /// Unused connections that lead to the peer through a reader, the newest first.
+    relays: VecDeque<Connection>,
+    relay_use_time: Option<Instant>,
+}
+
+impl PeerLink {
+    fn expects_relay(&self) -> bool {
+        !self.relays.is_empty()
+            || self.relay_use_time.is_some_and(|time| time.elapsed() < RELAY_REPLACEMENT_TIMEOUT)
+    }
+}
+
+/// See [`tercet_controller_client::DigestRelay`].
+pub(super) async fn accept_relay(
+    server: &Server,
+    mut connection: Connection,
+) -> anyhow::Result<()> {
+    let peer = connection.receiver.receive_unless_silent(PEER_TIMEOUT).await?;
+    let mut links = server.peer_links.lock();
+    let relays = &mut links.entry(peer).or_default().relays;
+    relays.push_front(connection);
+    relays.truncate(MAX_IDLE_CONNECTION_COUNT);
+    Ok(())
 }
 
 struct PeerStream {
@@ -113,7 +139,39 @@ impl<'a> PeerStreams<'a> {
                 result => return result,
             }
         }
-        exchange(self.server.connect_to_peer(peer, Service::Read).await?).await
+        exchange(self.open_connection(peer).await?).await
+    }
+
+    /// Uses a relay only if the direct link is silent or fails.
+    async fn open_connection(&self, peer: NodeId) -> io::Result<Connection> {
+        if self.access_link(peer, |link| link.latency >= PEER_TIMEOUT)
+            && let Some(relay) = self.wait_for_relay(peer).await
+        {
+            return Ok(relay);
+        }
+        match self.server.connect_to_peer(peer, Service::Read).await {
+            Err(error) => self.wait_for_relay(peer).await.ok_or(error),
+            result => result,
+        }
+    }
+
+    async fn wait_for_relay(&self, peer: NodeId) -> Option<Connection> {
+        while self.access_link(peer, |link| link.expects_relay()) {
+            let Some(mut relay) = self.access_link(peer, |link| link.relays.pop_front()) else {
+                sleep(RELAY_POLL_INTERVAL).await;
+                continue;
+            };
+            // An unused relay is readable only once its reader has closed it.
+            if timeout(Duration::ZERO, relay.receiver.fill_buffer()).await.is_err() {
+                self.access_link(peer, |link| link.relay_use_time = Some(Instant::now()));
+                return Some(relay);
+            }
+        }
+        None
+    }
+
+    fn access_link<R>(&self, peer: NodeId, action: impl FnOnce(&mut PeerLink) -> R) -> R {
+        action(self.server.peer_links.lock().entry(peer).or_default())
     }
 
     /// Returns whether the peer reports a slow disk, and has more to read.
@@ -151,8 +209,8 @@ impl PeerReader for PeerStreams<'_> {
     }
 
     fn is_available(&self, peer: NodeId) -> bool {
-        let latency = self.server.peer_links.lock().get(&peer).map(|link| link.latency);
-        !self.failed_peers.contains(&peer) && latency < Some(PEER_TIMEOUT)
+        !self.failed_peers.contains(&peer)
+            && self.access_link(peer, |link| link.latency < PEER_TIMEOUT || link.expects_relay())
     }
 
     fn wait_for_replication(&self) {
@@ -193,14 +251,13 @@ impl PeerReader for PeerStreams<'_> {
                 self.hedge_count += usize::from(is_late);
                 self.failed_peers.extend((!is_late || !can_hedge).then_some(peer));
                 if is_late {
-                    let mut links = self.server.peer_links.lock();
-                    let link = links.entry(peer).or_default();
-                    let latency = if can_hedge { link.latency } else { PEER_TIMEOUT };
-                    *link = PeerLink {
-                        latency,
-                        timeout_time: Some(wait_start),
-                        idle_connections: Vec::new(),
-                    };
+                    self.access_link(peer, |link| {
+                        if !can_hedge {
+                            *link = PeerLink { latency: PEER_TIMEOUT, ..PeerLink::default() };
+                        }
+                        link.timeout_time = Some(wait_start);
+                        link.idle_connections.clear();
+                    });
                 }
                 return None;
             }

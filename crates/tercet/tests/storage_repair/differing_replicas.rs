@@ -58,7 +58,7 @@ fn start_changed_cluster(
     change_cluster(cluster, text.as_bytes(), new_bytes, has_scrubber)
 }
 
-fn change_cluster(
+pub fn change_cluster(
     mut cluster: Cluster,
     text: &[u8],
     new_bytes: &[u8],
@@ -91,7 +91,7 @@ fn change_cluster(
     (cluster, nodes)
 }
 
-fn restart_compute_node(cluster: &mut Cluster) {
+pub fn restart_compute_node(cluster: &mut Cluster) {
     cluster.restart(cluster.find_nodes(Role::Compute)[0]);
     cluster.connect().call_until_success(["GET", "other"]);
 }
@@ -212,7 +212,7 @@ fn operator_chooses_one_of_three_differing_replicas() {
 }
 
 /// Runs each command with a last argument that is too long for a fetch. The key loads slowly.
-fn start_with_large_key(commands: &[&str]) -> Cluster {
+pub fn start_with_large_key(commands: &[&str]) -> Cluster {
     let builder = Cluster::builder().threads(1).compute_nodes(1);
     let cluster = builder.env("TERCET_MAX_LOAD_RATE", "1MB").start();
     let value = format!("written{}", "x".repeat(1_100_000));

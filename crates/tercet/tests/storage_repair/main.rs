@@ -6,6 +6,7 @@ mod data_directory;
 mod differing_replicas;
 mod fencing;
 mod full_disks;
+mod peer_partition;
 mod proxy;
 mod readiness;
 mod reads;
