@@ -99,10 +99,16 @@ function operations.claim(id_count, ...)
   if #redis.call('XCLAIM', ...) < tonumber(id_count) then is_exact = false end
 end
 
+-- Only XTRIM leaves the maximum deleted ID unchanged, and it can remove only the oldest entry.
+function operations.trim_entry(key, id)
+  local oldest = redis.call('XRANGE', key, '-', '+', 'COUNT', 1)[1]
+  if oldest and oldest[1] == id then operations.trim(key, 1) else is_exact = false end
+end
+
 -- An error ends the script without undoing its writes. The slot is then copied again.
 redis.call('SET', KEYS[1], ARGV[3])
 local index = first_command_index
-while index <= #ARGV do
+while is_exact and index <= #ARGV do
   local last_index = index + tonumber(ARGV[index])
   local operation = operations[ARGV[index + 1]]
   if operation then

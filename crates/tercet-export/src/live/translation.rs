@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail};
 use tercet_backup::{apply_effect, visit_keys};
 use tercet_data::End;
-use tercet_data::effect::{Change, Effect, EffectClass, decode_effects};
-use tercet_data::stream::{Stream, StreamDelta};
+use tercet_data::effect::{Change, Effect, EffectClass, Opcode, decode_effects};
+use tercet_data::stream::{Stream, StreamDelta, StreamId};
 use tercet_loader::{Pipeline, format_stream_id, is_marker};
 use tercet_rdb::Dialect;
 use tercet_resp::DoubleBuffer;
@@ -56,6 +56,10 @@ pub fn translate_effects<'a>(
     let mut replacement_indexes = BTreeMap::new();
     replacement_indexes.extend(replacements.map(|(index, effect)| (effect.key, index)));
 
+    let mut trim_end_indexes = BTreeMap::new();
+    let trim_ends = effects.iter().enumerate().filter(|(_, effect)| clears_max_deleted_id(effect));
+    trim_end_indexes.extend(trim_ends.map(|(index, effect)| (effect.key, index)));
+
     let (mut table, mut deadlines) = (create_table(), Deadlines::default());
     let mut requirements = Requirements::new();
     for (index, effect) in effects.into_iter().enumerate() {
@@ -63,8 +67,15 @@ pub fn translate_effects<'a>(
             Some(&replacement_index) if index < replacement_index => {}
             Some(_) => apply_effect(&mut table, effect)?,
             None => {
-                let requirement =
-                    add_change(commands, effect.key, effect.decode_change()?, &mut deadlines)?;
+                let requirement = match effect.decode_change()? {
+                    Change::UpdateStream(StreamDelta::Delete(id))
+                        if trim_end_indexes.get(effect.key) > Some(&index) =>
+                    {
+                        add_command!(commands, "trim_entry", effect.key, format_stream_id(id));
+                        Requirement::Exists
+                    }
+                    change => add_change(commands, effect.key, change, &mut deadlines)?,
+                };
                 let strictest = requirements.entry(effect.key).or_insert(requirement);
                 *strictest = requirement.max(*strictest);
             }
@@ -87,6 +98,14 @@ pub fn translate_effects<'a>(
     })?;
     replacement_indexes.keys().for_each(|key| add_command!(commands, "UNLINK", key));
     Ok(requirements)
+}
+
+/// A trim with ACKED or DELREF deletes entries, and then restores `max_deleted_id`. XSETID cannot
+/// restore 0-0, so the deletions before such an effect must not raise it.
+fn clears_max_deleted_id(effect: &Effect) -> bool {
+    effect.opcode == Opcode::UpdateStream
+        && matches!(effect.decode_change(), Ok(Change::UpdateStream(StreamDelta::SetMetadata(metadata)))
+            if metadata.max_deleted_id == StreamId::MIN)
 }
 
 /// Returns whether `change` has the form of the write by which PFCOUNT caches its result.

@@ -93,6 +93,41 @@ fn follows_a_wide_entry_and_the_release_of_a_trimmed_entry() {
 }
 
 #[test]
+fn trim_of_acknowledged_entries_keeps_the_maximum_deleted_id() {
+    let (mut cluster, mut client, server, mut target) = start_both_sides(&[]);
+    let cases = [
+        ("oldest", "XACK @ group 1 2"),
+        ("middle", "XACK @ group 2"),
+        ("deleted", "XDEL @ 1,XACK @ group 3"),
+        ("reset", "XACK @ group 2,XTRIM @ MAXLEN 0 ACKED,XTRIM @ MAXLEN 0,XSETID @ 1"),
+        ("later", "XACK @ group 1,XTRIM @ MAXLEN 0 ACKED,XDEL @ 2"),
+    ];
+    let call_for_key = |client: &mut ClusterClient, key, commands: &str| {
+        call_all(client, &Vec::from_iter(commands.replace('@', key).split(',')))
+    };
+    for (key, _) in cases {
+        call_for_key(&mut client, key, "XADD @ 1 f v,XADD @ 2 f v,XADD @ 3 f v");
+        call_for_key(
+            &mut client,
+            key,
+            "XGROUP CREATE @ group 0,XREADGROUP GROUP group a STREAMS @ >",
+        );
+    }
+    let exporter = start_export(&mut cluster, &server);
+    for (key, commands) in cases {
+        call_for_key(&mut client, key, &format!("{commands},XTRIM @ MAXLEN 0 ACKED"));
+    }
+    exporter.cut_over_with_retries();
+    for (key, _) in cases {
+        let [actual, expected] = [&mut target, &mut client].map(|client| {
+            let replies = call_for_key(client, key, "XINFO STREAM @,XRANGE @ - +");
+            (replies[0].get_field("max-deleted-entry-id").cloned().unwrap(), replies[1].clone())
+        });
+        assert_eq!(actual, expected, "{key}");
+    }
+}
+
+#[test]
 fn file_for_redis_has_nothing_that_redis_refuses() {
     let cluster = Cluster::builder().compute_nodes(1).start();
     let (mut client, path) =
