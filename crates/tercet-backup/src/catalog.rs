@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::fmt::{self, Display, Formatter};
 use std::ops::RangeInclusive;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tercet_cluster::ClusterId;
@@ -212,20 +212,24 @@ impl Backup {
     /// selected time does not need.
     pub async fn find(location: &Location, selection: &Selection<'_>) -> Result<Self> {
         let mut candidates = list_candidates(location, selection).await?;
+        let paths = Vec::from_iter(candidates.iter().map(|(_, path)| path.clone()));
+        // These end with disputed times, so each can be later than any other backup.
+        let mut undated_names = Vec::new();
         let backup = loop {
             let Some((max_time_ms, name)) = candidates.pop() else { break None };
             let Some(mut backup) = Self::load(location, name).await? else { continue };
             if selection.time_ms.is_none() && backup.damage.is_none() {
-                let time_ms = backup.get_last_undisputed_time();
-                let directory = get_backup_name(&backup.name);
-                ensure!(
-                    time_ms.is_some()
-                        || candidates.iter().all(|(_, other)| get_backup_name(other) == directory),
-                    "cannot compare the backups, because two zones' clocks disagreed during {}; select one with --backup-name",
-                    backup.name
-                );
-                if time_ms.unwrap_or(0) < max_time_ms {
-                    candidates.push((time_ms.unwrap_or(0), backup.name));
+                if backup.get_last_manifest().is_time_disputed {
+                    let end = Some((&*backup.name, backup.manifests.len()));
+                    // That continuation has all of its increments.
+                    if paths.iter().any(|path| parse_continuation_path(path) == end) {
+                        continue;
+                    }
+                    undated_names.push(get_backup_name(&backup.name).to_owned());
+                }
+                let time_ms = backup.get_last_undisputed_time().unwrap_or(0);
+                if time_ms < max_time_ms {
+                    candidates.push((time_ms, backup.name));
                     continue;
                 }
             }
@@ -242,6 +246,13 @@ impl Backup {
                 location.name
             )
         })?;
+        if let Some(name) = undated_names.iter().find(|&name| name != get_backup_name(&backup.name))
+        {
+            bail!(
+                "cannot tell whether backup {} or {name} has the latest writes, because two zones' clocks disagreed at the end of {name}; select one with --backup-name",
+                get_backup_name(&backup.name)
+            );
+        }
         // The readable increments alone would silently lack the latest writes.
         if let Some(error) = backup.damage.take().filter(|_| selection.time_ms.is_none()) {
             return Err(error.context(format!(
@@ -321,7 +332,7 @@ mod tests {
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
     use super::*;
-    use crate::format::{Extension, format_backup_name};
+    use crate::format::{Extension, format_backup_name, format_continuation_path};
 
     /// Takes `start_ms` and `is_time_disputed` of each increment. Returns the name.
     async fn write_backup(location: &Location, increments: &[(u64, bool)]) -> String {
@@ -378,16 +389,24 @@ mod tests {
     #[tokio::test]
     async fn disputed_times_do_not_select_an_older_backup() {
         let location = Location::new(Arc::new(InMemory::new()), "memory".to_owned());
-        write_backup(&location, &[(10, false), (20, false), (900, true)]).await;
-        let expected = write_backup(&location, &[(30, false), (40, false), (5, true)]).await;
-        assert_eq!(find_name(&location, None).await.unwrap(), expected);
+        write_backup(&location, &[(10, false), (20, false)]).await;
+        let disputed = write_backup(&location, &[(30, false), (40, false), (5, true)]).await;
+        assert_eq!(find_name(&location, None).await.unwrap(), disputed);
 
-        let undated = write_backup(&location, &[(6, true)]).await;
-        assert_eq!(find_name(&location, Some(35)).await.unwrap(), expected);
+        let later = write_backup(&location, &[(50, false)]).await;
         let message = find_name(&location, None).await.unwrap_err().to_string();
         assert!(message.contains("select one with --backup-name"), "{message}");
-        let selection = Selection { name: Some(&undated), cluster_id: None, time_ms: None };
-        assert_eq!(Backup::find(&location, &selection).await.unwrap().name, undated);
+        assert_eq!(find_name(&location, Some(35)).await.unwrap(), disputed);
+        let selection = Selection { name: Some(&disputed), cluster_id: None, time_ms: None };
+        assert_eq!(Backup::find(&location, &selection).await.unwrap().name, disputed);
+
+        let path = format_manifest_path(&format_continuation_path(&disputed, 3, 0), 3);
+        let manifest = Manifest { start_ms: 45, ..Manifest::default() };
+        location.write_object(&path, manifest.encode().unwrap()).await.unwrap();
+        assert_eq!(find_name(&location, None).await.unwrap(), later);
+
+        write_backup(&location, &[(900, true)]).await;
+        assert!(find_name(&location, None).await.is_err());
     }
 
     #[test]
