@@ -15,6 +15,6 @@
   Probing the other nodes before the last reply would leave a window. Test: `scan_of_redis_py_is_complete_if_the_first_calls_reach_the_last_slots`.
 - **Test:** `scan_is_complete_if_the_client_drops_a_failed_node`.
 - **Cost:** a scan that spans a takeover can repeat the keys that a successor has listed before it.
-  `scan_iter` raises KeyError if a node leaves the client's map while the first round's keys are consumed. That now also affects scans that needed only one round.
+  `scan_iter` raises KeyError if a node leaves the client's map while the first round's keys are consumed. That [also affected](scan-iter-key-error.md) scans that needed only one round.
 - **Still open:** for other clients, a successor whose part of the scan has ended before the takeover, since no request follows, as for [KEYS](keys-across-nodes.md).
   So is a successor that has four takeovers, or replaces the cursor in that cache, between two calls.

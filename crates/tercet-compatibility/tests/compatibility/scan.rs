@@ -1,6 +1,8 @@
 //! redis-py scans the nodes that had slots when it connected.
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
+use std::process::Command;
+
+use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, wait_until};
 
 use crate::{build_script_command, get_client_ports, wait_for_success};
 
@@ -23,12 +25,39 @@ fn scan_iter_is_complete_if_a_node_returns_meanwhile() {
     let resume_file = cluster.directory().join("resume");
     let mut command = build_script_command("python/scan.py");
     command.arg(&resume_file).arg(get_client_ports(&cluster)[1].to_string());
-    let pid = cluster.processes_mut().spawn(&mut command, "scan");
-    wait_until("the scan pauses", DEFAULT_TIMEOUT, || {
-        cluster.processes_mut().read_log("scan").contains("paused")
-    });
+    let pid = start_paused_scan(&mut cluster, &mut command);
     cluster.restart(index);
     wait_for_ownership(true);
     std::fs::write(resume_file, "").unwrap();
     assert_eq!(wait_for_success(cluster.processes_mut(), pid, "scan"), "paused\nlisted 600 keys\n");
+}
+
+#[test]
+fn scan_iter_with_one_page_for_each_node_is_complete_after_a_drain() {
+    let mut cluster = Cluster::start();
+    let mut client = cluster.connect();
+    (0..60).for_each(|number| assert!(client.call(["SET", &number.to_string(), ""]).is_ok()));
+    let resume_file = cluster.directory().join("resume");
+    let mut command = build_script_command("python/scan.py");
+    command.arg(&resume_file).args([&cluster.port().to_string(), "1000"]);
+    // A page also ends early while slots are loading.
+    for address in cluster.get_addresses(Role::Compute) {
+        let mut connection = Connection::open(&address).unwrap();
+        wait_until("one page covers the node", DEFAULT_TIMEOUT, || {
+            let reply = connection.call(["SCAN", "0", "COUNT", "1000"]);
+            reply.as_array().is_some_and(|reply| reply[0].as_str() == Some("0"))
+        });
+    }
+    let pid = start_paused_scan(&mut cluster, &mut command);
+    cluster.run_command(&["drain", &cluster.get_addresses(Role::Compute)[1]]);
+    std::fs::write(resume_file, "").unwrap();
+    assert_eq!(wait_for_success(cluster.processes_mut(), pid, "scan"), "paused\nlisted 60 keys\n");
+}
+
+fn start_paused_scan(cluster: &mut Cluster, command: &mut Command) -> u32 {
+    let pid = cluster.processes_mut().spawn(command, "scan");
+    wait_until("the scan pauses", DEFAULT_TIMEOUT, || {
+        cluster.processes_mut().read_log("scan").contains("paused")
+    });
+    pid
 }

@@ -69,6 +69,15 @@ impl Cursor {
         false
     }
 
+    /// The result precedes every key, but its encoding is not 0.
+    fn move_to_start(self) -> Self {
+        let mut start = Self { slot: 0, key_hash: 0, ..self };
+        if start.encode() == 0 {
+            start.start_minute = start.start_minute.wrapping_sub(TAKEOVER_MODULUS);
+        }
+        start
+    }
+
     fn encode(self) -> u64 {
         let minute = u64::from(self.start_minute % MINUTE_COUNT);
         let position = minute << CURSOR_BITS | self.key_hash >> (u64::BITS - CURSOR_BITS);
@@ -198,7 +207,9 @@ impl ServerContext<'_> {
         let result = Box::pin(self.scan_slots(slots, &mut call, &mut traversal)).await;
         let mut is_complete = result == Ok(ControlFlow::Continue(()));
         if is_complete && encoded_cursor == 0 && self.needs_second_call() {
-            (call.cursor.slot, call.cursor.key_hash) = (SlotRange::ALL.last, u64::MAX);
+            // While the application consumes first pages, a node can leave the client's map.
+            // `scan_iter` then raises KeyError if that node has returned a cursor.
+            (call.cursor, call.keys) = (call.cursor.move_to_start(), KeyArray::default());
             is_complete = false;
         }
         self.finish_traversal(traversal, Access::Read, result.map(drop)).await?;
@@ -292,6 +303,7 @@ mod tests {
             for (slot, key_hash) in [(0, 1 << 40), (1, 0), (16_383, u64::MAX << 40)] {
                 let cursor = Cursor { slot, key_hash, start_minute };
                 assert!((1..1 << 53).contains(&cursor.encode()), "{cursor:?}");
+                assert_ne!(cursor.move_to_start().encode(), 0, "{cursor:?}");
                 for age_minutes in [0, 1, 21 * 24 * 60] {
                     assert_eq!(Cursor::decode(cursor.encode(), start_minute + age_minutes), cursor);
                 }
