@@ -13,7 +13,11 @@
   was down. Test: `peer_that_was_silent_gets_every_script_that_exceeds_the_store`.
 - **Notes:** independent testing found that an unreachable node then delayed the queue by 1 s for each script. It is now skipped until it answers.
   Test: `silent_peer_does_not_delay_each_script_that_exceeds_the_store`.
-- **Still open:** a crash before the controllers have the script, and a restart of all nodes that have such a copy, or of its sender while a peer is partitioned. A reply that waits for no copy can
+- **Lost sender:** only the sender knew which peers it had missed. Now every node offers these scripts to a peer that it has seen down, and to all peers when it
+  starts. That costs nothing while the store has room. A node that missed a SCRIPT FLUSH can pass its scripts on again.
+  Test: `silent_peer_gets_a_script_that_exceeds_the_store_after_its_sender_has_crashed`. The offer at the start has no test of its own.
+- **Still open:** a crash before the controllers have the script, and a restart of all nodes that have such a copy. So is a sender that never returns, if
+  the peer that it could not reach was never down. A reply that waits for no copy can
   always lose its script, and so can a bounded store. Valkey 9.1 loses every script in a restart, and its replicas have none. These options were not built:
   - Refusing the script. EVAL must work without controllers, and redis-py recovers from NOSCRIPT by SCRIPT LOAD, so a recoverable
     error would become an outage.

@@ -25,6 +25,10 @@ const FETCH_PEER_COUNT: usize = 3;
 /// because a timeout delays every queued script.
 pub(crate) type MissedCounts = Mutex<BTreeMap<NodeId, u64>>;
 
+fn has_shared_scripts(network: &Network, cache: &ScriptCache) -> bool {
+    network.get_cluster_version() >= ClusterVersion(5) && !cache.list_shared_digests().is_empty()
+}
+
 pub(crate) async fn send_script(
     network: &Network,
     topology: &Topology,
@@ -62,7 +66,9 @@ pub(crate) async fn resend_scripts(
     let transfers = counts.into_iter().map(async |(id, count)| {
         let is_complete = match topology.compute_nodes.get(&id) {
             Some(peer) => {
-                !peer.is_down && request_transfer(network, &peer.bus_address, cache, true).await
+                !peer.is_down
+                    && (!has_shared_scripts(network, cache)
+                        || request_transfer(network, &peer.bus_address, cache, true).await)
             }
             None => true,
         };

@@ -199,9 +199,31 @@ impl ScriptStore {
     pub async fn exchange_missed_scripts(&self) {
         let Self { network, controller, cache, missed_counts, .. } = self;
         fetch_scripts(network, &controller.get_topology(), self.node_id, cache).await;
-        loop {
+        let keep_resending = async |counts| loop {
             tokio::time::sleep(RESEND_INTERVAL).await;
-            resend_scripts(network, &controller.get_topology(), cache, missed_counts).await;
+            resend_scripts(network, &controller.get_topology(), cache, counts).await;
+        };
+        // These are separate, because `send_script` must not skip a peer that may be reachable.
+        let possible_misses = MissedCounts::default();
+        tokio::join!(
+            keep_resending(missed_counts),
+            keep_resending(&possible_misses),
+            self.record_possible_misses(&possible_misses),
+        );
+    }
+
+    /// A sender that ends forgets which peers it has missed. So each holder of shared scripts offers
+    /// them to every peer when it starts, and to a peer that has been down.
+    async fn record_possible_misses(&self, counts: &MissedCounts) {
+        let (mut topologies, mut is_starting) = (self.controller.watch_topology(), true);
+        loop {
+            for (&id, peer) in &topologies.borrow_and_update().compute_nodes {
+                if id != self.node_id && (is_starting || peer.is_down) {
+                    *counts.lock().entry(id).or_default() += 1;
+                }
+            }
+            is_starting = false;
+            let Ok(()) = topologies.changed().await else { return };
         }
     }
 

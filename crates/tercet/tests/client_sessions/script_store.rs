@@ -200,15 +200,18 @@ fn script_loaded_into_a_full_store_is_known_to_the_next_owner() {
     tercet_testkit::expect_known_failure(outcome);
 }
 
+/// Returns the SCRIPT EXISTS request for the script. The controllers have room for 12 such scripts.
+fn load_large_script(client: &mut Client, index: usize) -> String {
+    let reply =
+        client.0.call(["SCRIPT", "LOAD", &format!("return {index}{}", " ".repeat(500_000))]);
+    format!("SCRIPT EXISTS {}", reply.as_str().unwrap())
+}
+
 #[test]
 fn silent_peer_does_not_delay_each_script_that_exceeds_the_store() {
     let cluster = Cluster::start();
     let [mut client, mut other, _] = Client::connect_to_all(&cluster).try_into().ok().unwrap();
-    let padding = " ".repeat(500_000);
-    let mut load_script = |index| {
-        let reply = client.0.call(["SCRIPT", "LOAD", &format!("return {index}{padding}")]);
-        format!("SCRIPT EXISTS {}", reply.as_str().unwrap())
-    };
+    let mut load_script = |index| load_large_script(&mut client, index);
     (0..12).for_each(|index| other.wait_for_reply(&load_script(index), "[1]"));
     // Without controllers, the paused node is never declared down.
     cluster.kill_nodes(&cluster.find_nodes(Role::Controller));
@@ -225,11 +228,10 @@ fn peer_that_was_silent_gets_every_script_that_exceeds_the_store() {
     let peer = cluster.find_nodes(Role::Compute)[1];
     let [mut client, mut other] = Client::connect_to_all(&cluster).try_into().ok().unwrap();
     let mut observer = Client::connect_to_first(&cluster);
-    let (padding, mut index) = (" ".repeat(500_000), 0);
+    let mut index = 0;
     let mut load_script = || {
         index += 1;
-        let reply = client.0.call(["SCRIPT", "LOAD", &format!("return {index}{padding}")]);
-        format!("SCRIPT EXISTS {}", reply.as_str().unwrap())
+        load_large_script(&mut client, index)
     };
     (0..12).for_each(|_| other.wait_for_reply(&load_script(), "[1]"));
     for _ in 0..3 {
@@ -243,4 +245,23 @@ fn peer_that_was_silent_gets_every_script_that_exceeds_the_store() {
         requests.iter().for_each(|request| other.wait_for_reply(request, "[1]"));
         other.wait_for_reply(&load_script(), "[1]");
     }
+}
+
+#[test]
+fn silent_peer_gets_a_script_that_exceeds_the_store_after_its_sender_has_crashed() {
+    let cluster = Cluster::start();
+    let nodes = cluster.find_nodes(Role::Compute);
+    let [mut client, mut other, _] = Client::connect_to_all(&cluster).try_into().ok().unwrap();
+    (0..12).for_each(|index| other.wait_for_reply(&load_large_script(&mut client, index), "[1]"));
+    cluster.pause(nodes[2]);
+    client.wait_for_reply("CLUSTER NODES", "master,fail");
+    let request = load_large_script(&mut client, 12);
+    other.wait_for_reply(&request, "[1]");
+    cluster.kill(nodes[0]);
+    cluster.resume(nodes[2]);
+    wait_until("the peer has the script", DEFAULT_TIMEOUT, || {
+        let reply = Connection::open(&cluster.node(nodes[2]).address)
+            .and_then(|mut connection| connection.try_call(Vec::from_iter(request.split(' '))));
+        reply.is_ok_and(|reply| reply == Value::Array(vec![Value::Integer(1)]))
+    });
 }
