@@ -8,7 +8,11 @@
 - **Regression.** With `scaleReads`, the retry used the replica port, and the writes waited for 1 s. A host that reads from that port is now exempt.
 - **Rejected.** Refusing the write lets the next one overtake it. Answering the retry with a saved reply could give another client a stale value.
   Without the redirect, ioredis never leaves a silent node.
-- **Not fixed.** Version 5 repeats the read on the same connection, behind the write. There it has the same bytes as a second read that must see
-  the write, so no reply is right for both. The same holds for version 6 if `scaleReads` sends the retry to an existing connection.
-- **Tests.** `map_reload::write_in_flight_waits_for_the_retry_of_a_read_on_a_new_connection`.
+- **Version 5** repeats the read on the same connection, behind the write. There it has the same bytes as a second read that must see
+  the write, so no value is right for both. If a write of its key precedes the next identical read, that read now gets UNKNOWNOUTCOME. With the library, 6 wrong
+  replies became 6 errors, and clients that await their reads had none.
+- **Not fixed.** If the application sends the same read again before the retry, that one is taken for it. Failing every such read behind a write would also
+  fail each sequential client that reads, writes and reads. A retry after over 1 s is missed too, and so is one that `scaleReads` sends to another connection.
+- **Tests.** `map_reload::write_in_flight_waits_for_the_retry_of_a_read_on_a_new_connection`,
+  `repeated_read_of_ioredis_5_fails_if_a_write_of_its_key_has_overtaken_it`.
   `write_in_flight_does_not_overtake_a_read_that_is_redirected_to_the_same_node` is expected to fail.

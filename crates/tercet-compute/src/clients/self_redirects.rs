@@ -75,9 +75,8 @@ impl SelfRedirects {
     }
 
     /// With `scaleReads`, the retry may use an existing connection, and reads have no order anyway.
-    pub fn expects_retry_on_new_connection(&self, client: &Client) -> bool {
-        let reconnects = client.details.lock().reconnects_on_self_redirect();
-        reconnects && !self.replica_reader_hosts.lock().contains(&client.endpoints.remote.ip())
+    pub fn may_retry_on_replica(&self, client: &Client) -> bool {
+        self.replica_reader_hosts.lock().contains(&client.endpoints.remote.ip())
     }
 
     pub fn add_pending_read(

@@ -212,6 +212,9 @@ impl ServerContext<'_> {
         };
         let mut watches = self.session.watches.take();
         let has_watches = watches.is_some();
+        if has_watches {
+            self.session.record_watched_transaction();
+        }
         // See `defers_refusal`.
         let is_conflict = |error: &CommandError| has_watches && error.is_retryable();
         let (offset, start) = (self.reply.get_offset(), Instant::now());
@@ -329,6 +332,9 @@ impl ServerContext<'_> {
         let Some(watches) = watches else {
             if let Some(slot) = slot {
                 self.attach_slot(slot, transaction.access, &[&transaction.commands]).await?;
+                if transaction.access != Access::Read {
+                    self.session.admit_unwatched_transaction(slot)?;
+                }
             }
             return Ok(true);
         };

@@ -69,12 +69,26 @@ impl SessionState {
         arrival: Time,
         has_conflict: impl FnOnce() -> bool,
     ) -> CommandResult {
+        if arrival <= self.last_wait_time.get() {
+            self.recheck_connected()?;
+        }
         if locked.get_last_write_arrival() > arrival.max(self.reset_check_time) && has_conflict() {
             self.check_reset()?;
         }
         if !self.client.is_reset.load(Relaxed) {
             locked.record_write_arrival(arrival);
         }
+        Ok(())
+    }
+
+    /// A busy or descheduled event loop can end a wait before it has collected the hangup's event.
+    #[cold]
+    fn recheck_connected(&self) -> CommandResult {
+        if self.poll_hangup() {
+            abandon_requests(self.node, &self.client);
+            return Err(make_disconnection_error());
+        }
+        self.last_wait_time.set(Time(0));
         Ok(())
     }
 
@@ -179,11 +193,16 @@ impl Session {
         !self.replies.is_empty()
     }
 
-    /// Call before each batch of a client that has hung up.
-    #[cold]
+    /// Call before each batch.
+    #[inline]
     pub(super) fn discard_abandoned_requests(&self) {
         if self.batch_end == BatchEnd::HandoffPending || self.has_waited_long() {
-            abandon_requests(self.worker.node, &self.client);
+            if let Some(state) = &self.state {
+                state.last_wait_time.set(read_time());
+            }
+            if self.client.is_input_closed() {
+                abandon_requests(self.worker.node, &self.client);
+            }
         }
     }
 }

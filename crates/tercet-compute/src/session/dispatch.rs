@@ -218,6 +218,9 @@ impl Batch {
             }
             return Err(error);
         }
+        if state.unrepeated_read.is_some() {
+            state.check_read_order(spec, arguments)?;
+        }
         Ok(slot)
     }
 

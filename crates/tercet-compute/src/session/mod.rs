@@ -13,6 +13,7 @@ mod dispatch;
 mod forward;
 mod forwarded_pipeline;
 mod forwarded_scripts;
+mod lost_watch;
 mod memory_account;
 mod operation;
 mod parking;
@@ -273,9 +274,7 @@ impl Session {
             self.wait_start = self.wait_start.filter(|_| self.operation.is_some());
             return 0;
         }
-        if self.client.is_input_closed() {
-            self.discard_abandoned_requests();
-        }
+        self.discard_abandoned_requests();
         let has_fetched = self.awaited_fetch.is_some();
         if has_fetched && self.poll_fetch().is_pending() {
             return 0;

@@ -220,6 +220,7 @@ impl SessionState {
     /// A client that disconnects while its command waits may have sent it elsewhere, so neither
     /// that command nor any later one may execute.
     pub fn check_connected(&self) -> CommandResult {
+        self.last_wait_time.set(read_time());
         if !self.client.is_input_closed() {
             return Ok(());
         }

@@ -4,6 +4,7 @@
 //! Some clients hand a MOVED in a pipeline to the application, so the read must arrive alone. It is
 //! then held briefly: its retry must not follow a write that the client had already sent after it.
 //! For ioredis 6, a write that arrives later still [waits for the retry](super::retry_order).
+//! For ioredis 5, it makes the retry fail.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,9 +14,11 @@ use tercet_log::{Slot, Time};
 
 use super::dispatch::reject_request;
 use super::forward::has_only_slots;
+use super::retry_order::UnrepeatedRead;
 use super::{BatchEnd, ReplyMode, Session, SessionState};
 use crate::clients::RedirectedRead;
 use crate::config::split_address;
+use crate::owned_command::OwnedCommand;
 use crate::replication::read_time;
 
 const HOLD_DURATION: Duration = Duration::from_millis(2);
@@ -82,10 +85,16 @@ impl Session {
         }
         let error = state.try_make_self_redirect(slot, &input[..length], now)?;
         reject_request(state, &mut self.replies, Some(spec), arguments[0], error);
-        let read = node.self_redirects.expects_retry_on_new_connection(&state.client).then(|| {
-            let deadline = now + REPLACEMENT_DURATION;
-            node.self_redirects.add_pending_read(&state.client, slot, &input[..length], deadline)
-        });
+        let (client, deadline, mut read) = (&state.client, now + REPLACEMENT_DURATION, None);
+        if client.is_ioredis() && !node.self_redirects.may_retry_on_replica(client) {
+            if client.details.lock().reconnects_on_self_redirect() {
+                let request = &input[..length];
+                read = Some(node.self_redirects.add_pending_read(client, slot, request, deadline));
+            } else {
+                let command = OwnedCommand::new(spec, Some(slot), arguments);
+                state.unrepeated_read = Some(UnrepeatedRead::new(command, deadline));
+            }
+        }
         state.expect_replacement(read);
         self.client.redirect_deadline.store(Time(0));
         (self.scanned_length, self.fetched_length) = (0, 0);

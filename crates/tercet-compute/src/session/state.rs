@@ -1,5 +1,6 @@
 //! What a connection's commands can read and change.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -9,12 +10,13 @@ use tercet_log::{Slot, Time};
 use tercet_resp::{Protocol, ReplyWriter};
 
 use super::forward::Forwarding;
+use super::lost_watch::WatchHistory;
 use super::memory_account::MemoryAccount;
 use super::partial_pipeline::PARTIAL_PIPELINE_ERROR;
 use super::redirect_loop::RepeatedRedirects;
 use super::refusals::{Refusals, SlotScope};
 use super::reroute::Reroute;
-use super::retry_order::ExpectedRetries;
+use super::retry_order::{ExpectedRetries, UnrepeatedRead};
 use super::self_redirect::Replacement;
 use crate::acl::{Denial, User};
 use crate::clients::Client;
@@ -56,6 +58,7 @@ pub(crate) struct SessionState<W = &'static Worker> {
     /// `Some` between MULTI and EXEC.
     pub transaction: Option<QueuedTransaction>,
     pub watches: Option<Watches>,
+    pub(super) watch_history: WatchHistory,
     pub fence: Fence,
     pub tracking: Option<(Arc<Tracker>, TrackingMode)>,
     /// How many commands, the current one included, CLIENT CACHING still applies to.
@@ -69,6 +72,8 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub(super) start_time: Time,
     /// The connection had not been reset at this time.
     pub(super) reset_check_time: Time,
+    /// A write that arrived before this time has waited, and must poll the socket before it executes.
+    pub(super) last_wait_time: Cell<Time>,
     pub(super) refusals: Refusals,
     pub operation_scope: Option<SlotScope>,
     pub memory_account: Arc<MemoryAccount>,
@@ -86,6 +91,7 @@ pub(crate) struct SessionState<W = &'static Worker> {
     /// The last self-redirect, if it makes the client replace this connection.
     pub(super) replacement: Option<Box<Replacement>>,
     pub(super) expected_retries: Option<Box<ExpectedRetries>>,
+    pub(super) unrepeated_read: Option<Box<UnrepeatedRead>>,
     pub(super) repeated_redirects: RepeatedRedirects,
     /// A write got UNKNOWNOUTCOME since the last WAIT.
     pub has_unknown_outcome: bool,
@@ -124,6 +130,7 @@ impl SessionState {
             is_no_touch: false,
             transaction: None,
             watches: None,
+            watch_history: WatchHistory::default(),
             fence: Fence::default(),
             tracking: None,
             caching_command_count: 0,
@@ -131,6 +138,7 @@ impl SessionState {
             earlier_arrival: read_clocks(),
             start_time: Time(0),
             reset_check_time: Time(0),
+            last_wait_time: Cell::new(Time(0)),
             refusals: Refusals::default(),
             operation_scope: None,
             has_pending_commits: false,
@@ -140,6 +148,7 @@ impl SessionState {
             reroute: Reroute::default(),
             replacement: None,
             expected_retries: None,
+            unrepeated_read: None,
             repeated_redirects: RepeatedRedirects::default(),
             has_unknown_outcome: false,
             is_fred: false,

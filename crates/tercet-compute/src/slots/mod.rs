@@ -108,6 +108,8 @@ pub struct Slots {
     cells: Box<[SlotCell]>,
     /// Dense, so that the expiry task finds due slots without taking locks.
     next_expiries_ms: Box<[AtomicU64]>,
+    /// When each slot last began to be served.
+    service_starts: Box<[AtomicCell<Time>]>,
     table_totals: TableTotals,
     pub(crate) deallocator: Deallocator,
     /// When a slot was last taken from this node without a handoff, or `Time(0)`.
@@ -128,6 +130,7 @@ impl Slots {
         Ok(Self {
             cells: allocate_cells(),
             next_expiries_ms: (0..SLOT_COUNT).map(|_| AtomicU64::new(NO_EXPIRY)).collect(),
+            service_starts: (0..SLOT_COUNT).map(|_| AtomicCell::default()).collect(),
             table_totals: TableTotals::default(),
             deallocator: Deallocator::start()?,
             last_loss_time: AtomicCell::default(),
@@ -139,6 +142,10 @@ impl Slots {
             tracking: Tracking::default(),
             subscriptions: Arc::default(),
         })
+    }
+
+    pub(crate) fn get_service_start(&self, slot: Slot) -> Time {
+        self.service_starts[usize::from(slot)].load()
     }
 
     /// Calls `action` if the slot is served and not locked. It must not change the table's keys.

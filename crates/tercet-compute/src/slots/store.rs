@@ -73,6 +73,7 @@ impl SlotStore for Slots {
             self.finish_table_update(slot, &mut owned.table);
             self.finish_removal(slot);
             self.subscriptions.set_served_epoch(slot, log.epoch());
+            self.service_starts[usize::from(slot)].store(read_time());
             self.get_cell(slot).is_served.store(true, Relaxed);
         })
     }

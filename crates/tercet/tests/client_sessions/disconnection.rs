@@ -2,14 +2,14 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tercet_bench::testbed::{TercetCluster, TercetConfig};
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_for_value, wait_until};
 
 use crate::bus_proxy::BusProxy;
 use crate::forwarding::connect_as_jedis;
-use crate::support::{Client, start_single_node};
+use crate::support::{Client, configure_single_node, start_single_node};
 use crate::uncommitted_writes::{pause_all_threads, resume_storage};
 
 /// Waits until the node of `observer` has closed the connection with `client_id`.
@@ -299,4 +299,38 @@ fn half_closed_connection_gets_the_replies_of_its_forwarded_commands() {
     let codes = Vec::from_iter(replies.lines().map(|line| line.split(' ').next().unwrap()));
     assert_eq!(codes, ["+OK", "-ERR", "-TRYAGAIN", ":1"]);
     owner.assert_replies("EXISTS b", "0");
+}
+
+/// A node collects a limited number of socket events in each round, so a wait can end before it has
+/// seen the hangup.
+#[test]
+fn waiting_write_is_discarded_if_its_hangup_is_behind_other_events() {
+    const PAUSE_DURATION: Duration = Duration::from_secs(1);
+    configure_single_node().retry_until("the clients disconnect during the wait", |cluster| {
+        let connect = |_| Client::connect_to_first(&cluster);
+        let (node, mut observer) = (cluster.find_owner("k"), connect(0));
+        let mut busy_clients = Vec::from_iter((0..200).map(connect));
+        let mut client = connect(0);
+        let client_id = client.call("CLIENT ID").as_integer().unwrap();
+        let start = Instant::now();
+        observer
+            .assert_replies(&format!("CLIENT PAUSE {} WRITE", PAUSE_DURATION.as_millis()), "+OK");
+        client.send("SET k abandoned");
+        // The lease must outlast the stop, or the write would wait for its renewal.
+        let stop_duration = Duration::from_millis(80);
+        std::thread::sleep((PAUSE_DURATION - stop_duration).saturating_sub(start.elapsed()));
+        let is_waiting = observer.read_info_counter("blocked_clients") == 1;
+        pause_all_threads(&cluster, node);
+        busy_clients.iter_mut().for_each(|client| client.send(&"PING\n".repeat(10)));
+        client.send("PING");
+        client.close();
+        let is_in_time = is_waiting && start.elapsed() < PAUSE_DURATION;
+        std::thread::sleep((PAUSE_DURATION + stop_duration / 4).saturating_sub(start.elapsed()));
+        cluster.resume(node);
+        if is_in_time {
+            wait_for_close(&mut observer, client_id);
+            assert_eq!(cluster.connect().call_until_success(["GET", "k"]).as_str(), None);
+        }
+        is_in_time
+    });
 }

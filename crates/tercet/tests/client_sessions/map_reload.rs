@@ -163,6 +163,29 @@ fn write_in_flight_does_not_overtake_a_read_that_is_redirected_to_the_same_node(
 }
 
 #[test]
+fn repeated_read_of_ioredis_5_fails_if_a_write_of_its_key_has_overtaken_it() {
+    Cluster::builder().retry_until("the read is repeated in time", |cluster| {
+        let [mut client, mut sequential_client] = [(); 2].map(|()| {
+            Client::connect_to_owner(&cluster, HEALTHY_KEY).set_library("ioredis", "5.11.1")
+        });
+        pause_owner(&cluster);
+        sequential_client.assert_replies("EXISTS a", "-MOVED...");
+        sequential_client.assert_replies("INCR {a}other\nEXISTS a", "1 | 0");
+        sequential_client.assert_replies("INCR a\nEXISTS a", "1 | 1");
+        let start = std::time::Instant::now();
+        client.assert_replies("GET a", "-MOVED...");
+        client.assert_replies("DEL a\nSTRLEN a\nGET a", "1 | 0");
+        let reply = client.receive();
+        let is_in_time = start.elapsed().as_secs() < 1;
+        if is_in_time {
+            assert!(format!("{reply:?}").starts_with("-UNKNOWNOUTCOME"), "GET returned {reply:?}");
+            client.assert_replies("GET a", "null");
+        }
+        is_in_time
+    });
+}
+
+#[test]
 fn write_in_flight_waits_for_the_retry_of_a_read_on_a_new_connection() {
     Cluster::builder().retry_until("the read is repeated in time", |cluster| {
         let address = &cluster.node(cluster.find_owner(HEALTHY_KEY)).address;

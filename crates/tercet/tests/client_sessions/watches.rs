@@ -119,3 +119,29 @@ fn eviction_fails_a_watch_only_after_a_deadline() {
     std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
     expiring.assert_replies("MULTI\nSTRLEN {t}1\nEXEC", "+OK | +QUEUED | null");
 }
+
+#[test]
+fn client_that_always_watches_gets_an_error_if_its_watch_stayed_on_the_former_owner() {
+    const UNWATCHED: &str = "MULTI\nINCR k\nEXEC";
+    let cluster = Cluster::builder().compute_nodes(2).start();
+    let has_other_owner = |key: &&str| cluster.find_owner(key) != cluster.find_owner("k");
+    let key = ["a", "b", "c", "d"].into_iter().find(has_other_owner).unwrap();
+    let transaction = format!("MULTI\nSET {key} 1\nEXEC");
+    let [mut ioredis, mut glide, mut mixed, mut redis_py] =
+        ["ioredis", "GlidePy", "ioredis", "redis-py"].map(|library| {
+            let mut client = Client::connect_to_owner(&cluster, key).set_library(library, "6.2.0");
+            client.assert_replies(&format!("WATCH {key}"), "+OK");
+            client.assert_replies(&transaction, "+OK | +QUEUED | [+OK]");
+            client
+        });
+    mixed.assert_replies(&transaction, "+OK | +QUEUED | [+OK]");
+    drain_owner(&cluster, "k");
+    cluster.connect().call_until_success(["SET", "k", "0"]);
+    for client in [&mut ioredis, &mut glide] {
+        client.assert_replies(UNWATCHED, "+OK | +QUEUED | -EXECABORT...");
+    }
+    mixed.assert_replies(UNWATCHED, "+OK | +QUEUED | [1]");
+    redis_py.assert_replies(UNWATCHED, "+OK | +QUEUED | [2]");
+    ioredis.assert_replies(&format!("WATCH k\n{UNWATCHED}"), "+OK | +OK | +QUEUED | [3]");
+    glide.assert_replies(UNWATCHED, "+OK | +QUEUED | [4]");
+}
