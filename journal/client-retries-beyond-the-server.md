@@ -18,3 +18,10 @@ On Valkey 9.1, redis-rs's pipelines with BLPOP had 22 duplicates in 12 planned f
 **A message behind a refused write**, on a connection that callers share, looks like another caller's. Valkey 9.1 also publishes the PUBLISH that follows a MOVED.
 
 `self-redirect-reorders-read.md` and `command-overtakes-ioredis-transaction.md` have two more.
+
+## Options that were rejected on review
+
+- **ERR for a refused part that arrives separately.** If the earlier write's reply has been sent, the input equals that of a sequential client on one key, which
+  would get an error in each move instead of MOVED. A part that ends inside a request is covered already.
+- **Delaying a message until the refused write is repeated.** After MOVED, the retry goes to another node, or is never sent. Any limit on the delay publishes the
+  message early, and without one it blocks the shared connection.

@@ -17,3 +17,4 @@
 - **Cost:** a copy of the name, and a switch of threads.
 - **Unchanged:** HSCAN and the like already ran on another thread for a large member. ACL patterns are the administrator's. One that ends in its only `*` does not
   read the rest of the name, and any other of up to 63 bytes takes one step for each byte, as the key's slot does.
+- **Between nodes:** a peer's later messages wait for such a match, to keep their order. Behind a channel of 32 MiB, one took 0.85 s, and behind a payload of that size 0.61 s (one run).

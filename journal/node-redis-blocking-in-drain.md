@@ -9,3 +9,5 @@
   client that keeps sending to the slot still has the fault.
 - **Tests.** `pipeline_end::blocked_node_redis_client_keeps_its_map_in_a_drain_if_it_may_send_asking`, and the compatibility test
   `node_redis_with_blocking_commands_gets_no_error_in_a_drain`, which may fail.
+- **Comparison with the previous release** (one run each). With BLPOP and pipelines on one slot, six moves failed 8 of 402 requests, against 4 of 397. With blocking commands or
+  subscriptions alone, no request failed, against 25. Undoing ASK would bring back "Disconnects client", whose commands may have executed, so it stays.

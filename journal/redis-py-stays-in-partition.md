@@ -9,3 +9,5 @@
 - **Not fixed** for clients without a library name, such as redis-rb 4. A node cannot tell a partition from the loss of two zones, and would send
   every such client, including those without timeouts, to a silent node.
 - **Tests.** `stale_map::redis_py_is_sent_to_another_zone_by_a_node_without_leases_and_controllers`. The same for an unnamed client is expected to fail.
+- **Rejected.** CLUSTERDOWN for a client that returns after such a redirect. It has already waited for the silent node by then, and with a shared host or pool, a client in a real
+  partition could get the error first and stay. The redirect costs only the kind of error, while no node can serve anyway.

@@ -7,13 +7,14 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster } from "ioredis";
 import { Cluster as Version5Cluster } from "ioredis5";
 import { createCluster } from "redis";
+import { createCluster as createVersion5Cluster } from "redis5";
 
 const BATCH_LENGTH = 50;
 const [name, stopFile, port] = process.argv.slice(2);
 const addresses = [{ host: "127.0.0.1", port: Number(port) }];
+const rootNodes = addresses.map((socket) => ({ socket }));
 
 function connectNodeRedis() {
-  const rootNodes = addresses.map((socket) => ({ socket }));
   return createCluster({ rootNodes })
     .on("error", () => {})
     .connect();
@@ -81,6 +82,24 @@ const connectors = {
         () => false,
         (error) => error.message.startsWith("MOVED"),
       );
+    };
+  },
+
+  // The fault is a MOVED error.
+  "node-redis5-transaction"() {
+    const connection = createVersion5Cluster({ rootNodes })
+      .on("error", () => {})
+      .connect();
+    return async () => {
+      const client = await connection;
+      const transaction = client.multi().incr("order").incr("order");
+      const isMoved = await transaction.exec().then(
+        () => false,
+        (error) => error.message.startsWith("MOVED"),
+      );
+      // Only a single command makes it reload its slot map.
+      if (isMoved) await client.incr("order").catch(() => {});
+      return isMoved;
     };
   },
 

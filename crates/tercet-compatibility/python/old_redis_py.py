@@ -3,6 +3,9 @@
 PID must own the key `a`, and another node the key `b`.
 
 Usage: old_redis_py.py pipeline|transaction PID PORT
+       old_redis_py.py scan STOP_FILE PORT
+
+`scan` kills nothing. It writes from several threads until STOP_FILE exists, and then scans.
 """
 
 import asyncio
@@ -12,6 +15,7 @@ import os
 import signal
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(sys.prefix).parent / "redis-py-6"))
@@ -52,7 +56,26 @@ def has_transaction_fault(pid: int, port: int) -> bool:
     return is_broken("b")
 
 
+def has_scan_fault(stop_file: Path, port: int) -> bool:
+    client = redis.RedisCluster(host="127.0.0.1", port=port)
+    keys = {b"a", b"b", b"c"}
+    for key in keys:
+        client.set(key, 1)
+
+    def write_key(_index: int) -> None:
+        while not stop_file.exists():
+            with contextlib.suppress(redis.RedisError):
+                client.incr("order")
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(write_key, range(4)))
+    return not keys <= set(client.scan_iter())
+
+
 if __name__ == "__main__":
+    if sys.argv[1] == "scan":
+        print(f"fault: {has_scan_fault(Path(sys.argv[2]), int(sys.argv[3]))}")
+        sys.exit()
     pid, port = map(int, sys.argv[2:])
     if sys.argv[1] == "pipeline":
         print(f"fault: {asyncio.run(has_pipeline_fault(pid, port))}")

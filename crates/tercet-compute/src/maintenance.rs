@@ -126,7 +126,7 @@ async fn measure_command_rate(node: &'static Node) {
 /// A node that is cut off from storage may not learn who replaced it. Closing its connections makes
 /// clients ask other nodes for the slot map.
 async fn close_connections_without_leases(node: &'static Node) {
-    let mut failed_check_count = 0;
+    let (mut failed_check_count, mut open_clients) = (0, Vec::new());
     loop {
         let check_start = read_clocks();
         sleep(LEASE_CHECK_INTERVAL).await;
@@ -138,13 +138,12 @@ async fn close_connections_without_leases(node: &'static Node) {
         failed_check_count = if has_no_lease { failed_check_count + 1 } else { 0 };
         if failed_check_count == MAX_FAILED_LEASE_CHECKS {
             tracing::warn!("closing client connections, because no slot has a lease");
-            // ioredis reloads its map on CLUSTERDOWN anyway.
-            let clients = node.clients.collect_all();
-            clients
-                .iter()
-                .filter(|client| !client.would_lose_watches())
-                .for_each(|client| client.request_close());
+            open_clients = node.clients.collect_all();
         }
+        open_clients.retain(|client| has_no_lease && !client.is_killed());
+        // Some libraries continue a transaction on a new connection, without its WATCH.
+        (open_clients.extract_if(.., |client| !client.would_lose_watches()))
+            .for_each(|client| client.request_close());
     }
 }
 

@@ -112,6 +112,10 @@ fn run_across_fault(mut command: Command, inject_fault: impl FnOnce(&Cluster)) -
     wait_for_success(cluster.processes_mut(), pid, "client")
 }
 
+fn drain_owner(cluster: &Cluster) {
+    cluster.run_command(&["drain", &cluster.node(cluster.find_owner("order")).address]);
+}
+
 fn kill_owner(cluster: &Cluster) {
     cluster.kill(cluster.find_owner("order"));
 }
@@ -121,6 +125,15 @@ fn glide_batches_keep_their_order_across_a_crash() {
     let output = run_across_fault(build_script_command("python/crash_order.py"), kill_owner);
     let is_ordered = output.contains("reordered batches: 0\n");
     allow_known_failure(is_ordered.then_some(()).ok_or("GLIDE reordered a batch".into()));
+}
+
+#[test]
+fn scan_of_threaded_redis_py_6_is_complete_after_a_drain() {
+    let mut command = build_script_command("python/old_redis_py.py");
+    command.arg("scan");
+    let output = run_across_fault(command, drain_owner);
+    let is_complete = output.contains("fault: False");
+    allow_known_failure(is_complete.then_some(()).ok_or("scan_iter omitted a node".into()));
 }
 
 fn has_faulty_batches(client_name: &str, inject_fault: impl FnOnce(&Cluster)) -> bool {
@@ -197,17 +210,19 @@ fn node_redis_pipelines_get_no_redirect_in_consecutive_moves() {
 
 #[test]
 fn node_redis_with_blocking_commands_gets_no_error_in_a_drain() {
-    let is_successful = !has_faulty_batches("node-redis-blocking", |cluster| {
-        cluster.run_command(&["drain", &cluster.node(cluster.find_owner("order")).address]);
-    });
+    let is_successful = !has_faulty_batches("node-redis-blocking", drain_owner);
     allow_known_failure(is_successful.then_some(()).ok_or("node-redis returned an error".into()));
 }
 
 #[test]
+fn transactions_of_node_redis_5_get_no_error_in_a_drain() {
+    let is_successful = !has_faulty_batches("node-redis5-transaction", drain_owner);
+    allow_known_failure(is_successful.then_some(()).ok_or("node-redis 5 returned MOVED".into()));
+}
+
+#[test]
 fn concurrent_ioredis_command_stays_behind_a_transaction_in_a_drain() {
-    let is_ordered = !has_faulty_batches("ioredis-transaction", |cluster| {
-        cluster.run_command(&["drain", &cluster.node(cluster.find_owner("order")).address]);
-    });
+    let is_ordered = !has_faulty_batches("ioredis-transaction", drain_owner);
     allow_known_failure(is_ordered.then_some(()).ok_or("INCR overtook a transaction".into()));
 }
 

@@ -238,9 +238,9 @@ impl Client {
         self.details.lock().get_library() == "ioredis"
     }
 
-    /// Whether closing the connection would make its client send a watched transaction without WATCH.
+    /// Whether closing the connection could make its client send a watched transaction without WATCH.
     pub fn would_lose_watches(&self) -> bool {
-        self.activity.has_watches.load(Relaxed) && self.is_ioredis()
+        self.activity.has_watches.load(Relaxed)
     }
 
     pub fn find_last_command(&self) -> Option<&'static CommandSpec> {

@@ -113,7 +113,10 @@ fn report_takeovers(node: &Node, previous: &Topology, push: &[u8]) {
         {
             client.redirect_deadline.store(redirect_deadline);
         }
-        if details.accepts_maintenance_pushes {
+        // redis-py reads the push after it has routed a pipeline's first command. The later ones would
+        // follow the new map, and overtake that one's redirect.
+        let would_reorder = details.get_library() == "redis-py" && !details.has_used_shard_channels;
+        if details.accepts_maintenance_pushes && !would_reorder {
             send_push(&client, push);
         }
     }

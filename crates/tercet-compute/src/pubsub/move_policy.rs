@@ -30,7 +30,7 @@ impl MovePolicy {
             "node-redis" if details.accepts_maintenance_pushes => Self::Keep,
             "jedis" if details.accepts_maintenance_pushes => Self::KeepUntilDrain,
             library if library.starts_with("Glide") => Self::KeepUntilDrain,
-            "go-redis" | "jedis" | "Lettuce" | "redis-py" => Self::Keep,
+            "go-redis" | "jedis" | "Lettuce" | "redis-py" | "valkey-py" => Self::Keep,
             _ => Self::Unsubscribe,
         }
     }
@@ -41,7 +41,7 @@ impl MovePolicy {
 pub(crate) fn may_subscribe_anywhere(client: &Client, is_node_leaving: bool) -> bool {
     let details = client.details.lock();
     match (details.get_library(), details.library_version.split('.').next()) {
-        ("go-redis" | "jedis" | "Lettuce", _) | ("redis-py", Some("5" | "6")) => true,
+        ("go-redis" | "jedis" | "Lettuce" | "valkey-py", _) | ("redis-py", Some("5" | "6")) => true,
         // It also subscribes on the owner, and can forget the subscription on a node that stays.
         ("redis-py", _) => is_node_leaving,
         _ => false,

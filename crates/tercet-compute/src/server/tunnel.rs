@@ -68,7 +68,7 @@ async fn serve_tunnel(worker: &'static Worker, mut connection: Connection) {
         let (remote, role) = (request.client_address, EndpointRole::Primary);
         let endpoints = Endpoints { remote, local: remote, file_descriptor: -1, role };
         let mut session = Session::new(worker, endpoints, waker.clone());
-        session.adopt_client(&request);
+        session.adopt_client(&request, connection.sender.peer().max_version);
         let result = execute_commands(&mut session, &request.commands, &mut connection).await;
         session.close().await;
         let Ok(send_time) = result else { return };

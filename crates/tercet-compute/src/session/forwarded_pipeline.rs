@@ -138,6 +138,7 @@ impl ForwardedPipeline {
                     ReplyWriter::new(&mut replies, state.protocol)
                         .write_error(PARTIAL_PIPELINE_ERROR);
                 }
+                state.decode_script_error(&mut replies, offset);
             }
             Ok(())
         };
@@ -169,7 +170,7 @@ async fn wait_until(condition: impl Fn() -> bool) {
 }
 
 /// Whether `reply` is an error of [`tercet_commands::CommandError::is_retryable`].
-fn is_refusal(reply: &[u8]) -> bool {
+pub(super) fn is_refusal(reply: &[u8]) -> bool {
     ["-MOVED ", "-TRYAGAIN ", "-CLUSTERDOWN ", "-BUSY "]
         .iter()
         .any(|prefix| reply.starts_with(prefix.as_bytes()))

@@ -25,6 +25,7 @@ mod refusals;
 mod replies;
 mod reroute;
 mod retry_order;
+mod script_errors;
 mod self_redirect;
 mod state;
 

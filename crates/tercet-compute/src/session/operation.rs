@@ -71,6 +71,7 @@ pub(super) fn start(
         if let Some(scope) = write_scope {
             state.refusals.record_write_reply(scope);
         }
+        state.encode_script_error(spec, &mut reply);
         let is_push = spec.flags.contains(CommandFlags::PUBSUB | CommandFlags::NOSCRIPT)
             && !reply.starts_with(b"-");
         Completion { state, reply, dependency, is_push, rerouted_command: None }

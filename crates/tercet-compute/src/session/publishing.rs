@@ -17,7 +17,7 @@ fn reports_writes(spec: &CommandSpec) -> bool {
     matches!(spec.handler, Handler::Server(Publish | Spublish | Wait | WaitAof))
 }
 
-fn is_script(spec: &CommandSpec) -> bool {
+pub(super) fn is_script(spec: &CommandSpec) -> bool {
     use ServerCommand::*;
     matches!(spec.handler, Handler::Server(Eval | EvalRo | EvalSha | EvalShaRo | Fcall | FcallRo))
 }
@@ -43,7 +43,7 @@ impl SessionState {
     #[cold]
     pub(super) fn end_other_message_refusal(&mut self, spec: &CommandSpec) {
         let is_same_caller = match (self.client.details.lock().get_library(), spec.handler) {
-            ("redis-py" | "jedis" | "go-redis", _) => true,
+            ("redis-py" | "valkey-py" | "jedis" | "go-redis", _) => true,
             // Most unnamed clients have one caller, and a wrong guess refuses no write.
             ("", Handler::Server(ServerCommand::Publish)) => true,
             _ => false,

@@ -282,3 +282,15 @@ fn write_is_forwarded_over_a_slow_link() {
         reply.is_ok_and(|reply| reply.is_ok())
     });
 }
+
+#[test]
+fn error_that_a_forwarded_script_returns_refuses_no_other_command() {
+    let cluster = Cluster::start();
+    for (index, code) in ["BUSY", "TRYAGAIN", "CLUSTERDOWN"].into_iter().enumerate() {
+        // PING ends the first tunnel request.
+        connect_as_jedis(&cluster).assert_replies(
+            &format!("EVAL 'return redis.error_reply(\"{code} trade\")' 1 b\nPING\nINCR b"),
+            &format!("-{code} trade | +PONG | {}", index + 1),
+        );
+    }
+}

@@ -36,6 +36,17 @@ fn takeover_is_pushed_only_to_clients_that_ask() {
     other_client.assert_replies("EXISTS a", "0");
 }
 
+/// It would reload its map between routing two commands of a pipeline.
+#[test]
+fn takeover_is_not_pushed_to_redis_py() {
+    let cluster = Cluster::start();
+    let mut client = connect_as(&cluster, "redis-py");
+    client.call("HELLO 3");
+    client.assert_replies("CLIENT MAINT_NOTIFICATIONS ON", "+OK");
+    pause_owner(&cluster);
+    client.assert_replies("EXISTS a", "0");
+}
+
 #[test]
 fn tested_library_is_redirected_once_on_a_lone_read() {
     let cluster = Cluster::start();

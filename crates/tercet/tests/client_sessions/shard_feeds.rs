@@ -112,3 +112,11 @@ fn redis_py_8_may_subscribe_by_its_old_map_only_on_a_drained_node() {
     crate::support::drain_owner(&cluster, "a");
     subscriber.assert_replies("SSUBSCRIBE a", "['ssubscribe', 'a', 1]");
 }
+
+#[test]
+fn subscription_of_valkey_py_survives_a_handoff() {
+    let cluster = Cluster::start();
+    let mut subscriber = subscribe_as(&cluster, "c", "valkey-py");
+    drain_owner(&cluster, "c");
+    assert_delivery(&cluster, &mut subscriber);
+}

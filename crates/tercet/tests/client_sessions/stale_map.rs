@@ -243,6 +243,21 @@ fn watch_of_ioredis_survives_a_storage_outage() {
 }
 
 #[test]
+fn storage_outage_closes_a_connection_only_after_its_watch_has_ended() {
+    let cluster = crate::support::start_single_node();
+    let [mut client, mut other, mut idle] = [(); 3].map(|()| Client::connect_to_first(&cluster));
+    client.wait_for_reply("WATCH k", "+OK");
+    other.wait_for_reply("WATCH k", "+OK");
+    cluster.find_nodes(Role::Storage)[..2].iter().for_each(|&index| cluster.pause(index));
+    idle.assert_closed();
+    other.assert_replies("UNWATCH", "+OK");
+    other.assert_closed();
+    crate::uncommitted_writes::resume_storage(&cluster);
+    cluster.connect().call_until_success(["SET", "k", "new"]);
+    client.assert_replies("MULTI\nSET k 1\nEXEC", "+OK | +QUEUED | null");
+}
+
+#[test]
 fn node_without_controllers_stops_redirecting_to_a_crashed_node() {
     let fault = parse_fault("partition", "controller");
     let mut testbed = start_testbed(std::slice::from_ref(&fault));
