@@ -13,9 +13,10 @@
 - **Cause:** only the crashed process knew that the records were misdated, so the next claim adopted them.
 - **Fix:** any claim avoids, for 0.5 s, a replica that has uncommitted records and whose clock is over 1 s behind most others. So a new process reads two storage nodes' clocks before its append connections open.
 - **Tests:** `ttl_from_a_stopped_zone_is_withdrawn_after_a_crash_of_the_owner`, which failed in 5 of 6 runs before; `tail_of_a_replica_with_a_slow_clock_is_adopted_only_if_no_quorum_lacks_it`.
-- **Cost:** a process's first append connections open one round trip later. With one slow clock and another zone down, a takeover takes 0.5 to 0.75 s longer for slots with uncommitted records. Neither was measured.
+- **Cost:** a process's first append connections open one round trip later. That is unmeasured. With one slow clock, independent review (model-run) measured a write gap of 0.59 s instead of 0.31 when another zone crashed, and 0.8 s instead of 0.4 for a takeover in that outage (one run each).
 
 ## Open
 
 - **Another replica fails.** No claim can fix this. The two remaining logs are the same as if the write had been sent before the pause, and acknowledged with the failed replica's copy. So P1 requires adopting it (`ttl_from_a_stopped_zone_is_withdrawn_while_another_replica_is_down`). Only the rejected option would prevent it.
+- **Another replica answers after the timeout.** The node logs that, and only then does the test of the owner's crash accept a short TTL.
 - **The owner fails, and the claimant does not see the slow clock,** because that has been corrected, or was last read before the pause.

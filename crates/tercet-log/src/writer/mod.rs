@@ -120,6 +120,8 @@ pub struct Writer {
     pending_append_count: usize,
     witness_schedule: WitnessSchedule,
     withdrawn_tails: BTreeMap<Slot, WithdrawnTail>,
+    /// Limits the warnings about `withdrawn_tails` to one for each message.
+    tail_warning_time: Time,
     lease_barriers: BTreeSet<(Time, Slot, Epoch)>,
     retries: BTreeSet<(Time, NodeId, Slot)>,
     uncommitted_bytes: usize,

@@ -63,6 +63,13 @@ impl Writer {
             return false;
         }
         let (holder, start_time) = *tail.holder.get_or_insert((node, now));
-        holder == node && now < start_time + tail.timeout
+        let is_overdue = now >= start_time + tail.timeout;
+        if holder == node
+            && is_overdue
+            && std::mem::replace(&mut self.tail_warning_time, now) != now
+        {
+            tracing::warn!(slot, %node, "the other replicas are late; a claim may adopt misdated records");
+        }
+        holder == node && !is_overdue
     }
 }

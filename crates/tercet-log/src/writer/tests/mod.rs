@@ -145,7 +145,7 @@ fn adopts_highest_epoch_over_longest_log_without_third_replica() {
 }
 
 #[test]
-fn long_history_find_pruning_epochs_without_the_third_replica() {
+fn long_history_is_pruned_without_the_third_replica() {
     let find_pruning_epochs = |length, commit_lsns: [Lsn; 2]| {
         let (mut writer, slots, epoch) = (Writer::default(), SlotRange::new(0, 0), Epoch(100));
         [A, B].into_iter().for_each(|node| writer.handle_connected(node));
