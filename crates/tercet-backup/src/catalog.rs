@@ -43,6 +43,11 @@ fn get_backup_name(path: &str) -> &str {
     path.split_once('/').map_or(path, |(name, _)| name)
 }
 
+/// The `--backup-name` that selects `path` without its continuations.
+fn format_exact_name(path: &str) -> String {
+    if path.contains('/') { path.to_owned() } else { format!("{path}/.") }
+}
+
 /// Returns `name` and the paths of its continuations, each after its parent.
 pub async fn list_backup_paths(location: &Location, name: &str) -> Result<Vec<String>> {
     let (mut paths, mut index) = (vec![name.to_owned()], 0);
@@ -146,8 +151,12 @@ async fn list_candidates(
     };
     let list_paths = async |name: String| list_backup_paths(location, &name).await;
     let paths = stream::iter(names).map(list_paths).buffered(MAX_CONCURRENT_READS);
-    let reads =
-        stream::iter(paths.try_concat().await?).map(read_summary).buffered(MAX_CONCURRENT_READS);
+    let mut paths = paths.try_concat().await?;
+    let is_selected = |path: &String| selection.name == Some(&format_exact_name(path));
+    if paths.iter().any(is_selected) {
+        paths.retain(is_selected);
+    }
+    let reads = stream::iter(paths).map(read_summary).buffered(MAX_CONCURRENT_READS);
     let summaries: Vec<_> = reads.try_collect().await?;
     let mut candidates = BTreeMap::<_, BinaryHeap<_>>::new();
     for (start_ms, name, cluster_id) in summaries.into_iter().flatten() {
@@ -225,7 +234,7 @@ impl Backup {
                     if paths.iter().any(|path| parse_continuation_path(path) == end) {
                         continue;
                     }
-                    undated_names.push(get_backup_name(&backup.name).to_owned());
+                    undated_names.push(backup.name.clone());
                 }
                 let time_ms = backup.get_last_undisputed_time().unwrap_or(0);
                 if time_ms < max_time_ms {
@@ -246,11 +255,10 @@ impl Backup {
                 location.name
             )
         })?;
-        if let Some(name) = undated_names.iter().find(|&name| name != get_backup_name(&backup.name))
-        {
+        if let Some(name) = undated_names.iter().find(|&name| *name != backup.name) {
+            let [other, name] = [&backup.name, name].map(|path| format_exact_name(path));
             bail!(
-                "cannot tell whether backup {} or {name} has the latest writes, because two zones' clocks disagreed at the end of {name}; select one with --backup-name",
-                get_backup_name(&backup.name)
+                "cannot tell whether backup {other} or {name} has the latest writes, because two zones' clocks disagreed at the end of {name}; select one with --backup-name"
             );
         }
         // The readable increments alone would silently lack the latest writes.
@@ -407,6 +415,25 @@ mod tests {
 
         write_backup(&location, &[(900, true)]).await;
         assert!(find_name(&location, None).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn disputed_times_do_not_select_an_older_continuation() {
+        let location = Location::new(Arc::new(InMemory::new()), "memory".to_owned());
+        let name = write_backup(&location, &[(10, false), (20, false), (90, true)]).await;
+        let continuation = format_continuation_path(&name, 2, 0);
+        let manifest = Manifest { start_ms: 25, ..Manifest::default() }.encode().unwrap();
+        location.write_object(&format_manifest_path(&continuation, 2), manifest).await.unwrap();
+        let find_path = async |name: &str| {
+            let selection = Selection { name: Some(name), cluster_id: None, time_ms: None };
+            Backup::find(&location, &selection).await.map(|backup| backup.name)
+        };
+        let message = find_path(&name).await.unwrap_err().to_string();
+        for (selected, expected) in [(&format!("{name}/."), &name), (&continuation, &continuation)]
+        {
+            assert!(message.contains(selected), "{message}");
+            assert_eq!(&find_path(selected).await.unwrap(), expected);
+        }
     }
 
     #[test]
