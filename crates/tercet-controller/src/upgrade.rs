@@ -76,10 +76,10 @@ pub fn add_versions(node: &RaftNode, mut status: ClusterStatus) -> ClusterStatus
     status
 }
 
-/// A new cluster starts at the highest version, since it has no earlier release to return to.
+/// A new cluster starts at the highest version, since it has no earlier release to return to. Data of
+/// a version that this build cannot write gets the lowest one that it can.
 pub fn plan_initial_version(topology: &Topology) -> Option<Command> {
-    let version =
-        if topology.slots.is_empty() { ClusterVersion::MAX } else { ClusterVersion::FIRST };
-    let is_stored = topology.metadata.contains_key(tercet_cluster::CLUSTER_VERSION_KEY);
-    (!is_stored).then_some(Command::Client(ClientCommand::RaiseClusterVersion(version)))
+    let version = if topology.slots.is_empty() { ClusterVersion::MAX } else { ClusterVersion::MIN };
+    (topology.get_cluster_version() < ClusterVersion::MIN)
+        .then_some(Command::Client(ClientCommand::RaiseClusterVersion(version)))
 }

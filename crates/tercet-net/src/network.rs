@@ -38,8 +38,6 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// After a long partition, a new connection works sooner than TCP's retransmission backoff allows.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(3);
 const WARNING_INTERVAL_MS: u64 = 10_000;
-/// Binaries that do not support this version send no cluster ID.
-const CLUSTER_ID_VERSION: ClusterVersion = ClusterVersion(5);
 
 /// This process's identity on the internal network. Cheap to clone.
 #[derive(Clone, Default)]
@@ -115,7 +113,7 @@ impl Network {
             Service::Controller => true,
             // A controller with an empty disk learns the ID from its peers.
             Service::Raft => expected == 0 || actual == 0,
-            _ => actual == 0 && self.get_cluster_version() < CLUSTER_ID_VERSION,
+            _ => false,
         };
         if actual == expected || is_exempt {
             return Ok(());

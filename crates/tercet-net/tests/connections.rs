@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use tempfile::TempDir;
 use tercet_net::{Network, NetworkConfig, NodeConfig, Preamble, Service, create_credentials};
-use tercet_wire::ClusterVersion;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
@@ -60,20 +59,14 @@ async fn rejects_peers_without_the_same_credentials() {
 
 #[tokio::test]
 async fn rejects_callers_of_another_cluster() {
-    for (server_id, version, client_id, expected) in [
-        (1, 5, 1, true),
-        (1, 5, 2, false),
-        (1, 5, 0, false),
-        (1, 4, 2, false),
-        (1, 4, 0, true),
-        (0, 4, 2, false),
-    ] {
+    for (server_id, client_id, expected) in
+        [(1, 1, true), (1, 2, false), (1, 0, false), (0, 2, false)]
+    {
         let (server, client) = (Network::default(), Network::default());
         server.adopt_cluster_id(server_id);
-        server.adopt_cluster_version(ClusterVersion(version));
         client.adopt_cluster_id(client_id);
         let is_accepted = echo_message(&server, &client, b"x").await.is_ok();
-        assert_eq!(is_accepted, expected, "{client_id} to {server_id} at version {version}");
+        assert_eq!(is_accepted, expected, "{client_id} to {server_id}");
     }
 }
 

@@ -173,7 +173,8 @@ fn load_contents(database: &Database) -> anyhow::Result<Contents> {
             version = version.max(find_raised_version(&entry));
             contents.entries.insert(index.value(), entry);
         }
-        version.map(ClusterVersion::check_support).transpose()?;
+        // The leader raises a version below `MIN`, so data of every earlier release opens.
+        version.max(Some(ClusterVersion::MIN)).map(ClusterVersion::check_support).transpose()?;
     }
     transaction.commit()?;
     Ok(contents)

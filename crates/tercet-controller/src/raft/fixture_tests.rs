@@ -9,9 +9,11 @@ use std::fs;
 use openraft::{EntryPayload, RaftLogReader};
 use tempfile::TempDir;
 use tercet_cluster::{ClusterState, Topology};
+use tercet_wire::ClusterVersion;
 
 use super::database::FILE_NAME;
 use super::log_store::LogStore;
+use crate::upgrade::plan_initial_version;
 
 fn describe_topology(topology: &Topology) -> String {
     let mut text = format!("cluster {} version {}\n", topology.cluster_id, topology.version);
@@ -69,13 +71,17 @@ async fn check_fixture(compressed_bytes: &[u8]) {
         let path = directory.path().join(FILE_NAME);
         fs::write(&path, &bytes).unwrap();
         let mut store = LogStore::open(directory.path()).unwrap();
-        let state = replay_log(&mut store).await;
+        let mut state = replay_log(&mut store).await;
 
         assert_eq!(describe_topology(state.topology()), include_str!("fixtures/format-1.txt"));
         let mut values = state.topology().metadata.values();
         assert!(values.any(|entry| String::from_utf8_lossy(&entry.value).contains("fixture")));
         assert!(store.get_summary().vote.is_some());
         assert_eq!(store.get_voters().unwrap().len(), 3);
+
+        state.apply_commands(Vec::from_iter(plan_initial_version(state.topology())));
+        assert_eq!(state.topology().get_cluster_version(), ClusterVersion::MIN);
+        assert!(plan_initial_version(state.topology()).is_none());
         bytes = fs::read(&path).unwrap();
     }
 }
