@@ -1,21 +1,48 @@
-//! Imports between the crate's top-level modules run one way.
+//! Imports between the crate's top-level modules run one way, and no module names a client library.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const BACK_END: [&str; 6] =
     ["config", "event_loops", "ownership", "replication", "residency", "slot_store"];
 
-/// The modules that the code below `path` names through `crate::`.
-fn collect_imports(path: &Path) -> BTreeSet<String> {
+/// In lower case, and with `-` for any punctuation.
+const LIBRARY_NAMES: [&str; 17] = [
+    "fred",
+    "glide",
+    "go-redis",
+    "ioredis",
+    "jedis",
+    "lettuce",
+    "node-redis",
+    "phpredis",
+    "predis",
+    "redis-py",
+    "redis-rb",
+    "redis-rs",
+    "redisson",
+    "rueidis",
+    "se-redis",
+    "valkey-go",
+    "valkey-py",
+];
+
+/// Each line below `path` that is not a comment, with its file.
+fn read_code(path: &Path) -> Vec<(PathBuf, String)> {
     if path.is_dir() {
         let entries = fs::read_dir(path).unwrap();
-        return entries.flat_map(|entry| collect_imports(&entry.unwrap().path())).collect();
+        return entries.flat_map(|entry| read_code(&entry.unwrap().path())).collect();
     }
     let source = fs::read_to_string(path).unwrap();
     let code = source.lines().filter(|line| !line.trim_start().starts_with("//"));
-    let paths = code.flat_map(|line| line.split("crate::").skip(1));
+    code.map(|line| (path.to_owned(), line.to_owned())).collect()
+}
+
+/// The modules that the code below `path` names through `crate::`.
+fn collect_imports(path: &Path) -> BTreeSet<String> {
+    let code = read_code(path);
+    let paths = code.iter().flat_map(|(_, line)| line.split("crate::").skip(1));
     let get_module = |path: &str| path.split([':', ';', ')']).next().unwrap().to_owned();
     paths.map(get_module).collect()
 }
@@ -52,4 +79,19 @@ fn modules_form_no_cycle() {
         graph.values_mut().for_each(|imports| _ = imports.remove(&name));
     }
     assert!(graph.is_empty(), "these modules are in a cycle or import one: {graph:#?}");
+}
+
+#[test]
+fn only_the_profile_table_names_client_libraries() {
+    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap();
+    let directories = ["tercet-compute/src", "tercet-pipeline/src"].map(|path| crates.join(path));
+    for (path, line) in directories.iter().flat_map(|directory| read_code(directory)) {
+        let code =
+            format!("-{}-", line.to_lowercase().replace(|c: char| !c.is_alphanumeric(), "-"));
+        assert!(
+            path.ends_with("profile/libraries.rs")
+                || !LIBRARY_NAMES.iter().any(|name| code.contains(&format!("-{name}-"))),
+            "{path:?} must test a field of `ClientProfile`, not a library's name: {line}"
+        );
+    }
 }

@@ -42,7 +42,7 @@ pub(crate) fn describe_client(client: &Client) -> String {
         size_of::<Client>() as u64 + input_bytes + queued_bytes + output_bytes,
         details.user_name,
         details.tracking_redirect.map_or(-1, |id| id as i64),
-        details.library_name,
-        details.library_version,
+        details.identity.library_name,
+        details.identity.library_version,
     )
 }

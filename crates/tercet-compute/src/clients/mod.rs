@@ -15,6 +15,7 @@ use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use tercet_commands::{CommandSpec, get_all_commands};
 use tercet_log::Time;
+use tercet_pipeline::{ClientIdentity, ClientProfile};
 use tercet_resp::{Protocol, ReplyWriter};
 
 pub(crate) use self::description::describe_client;
@@ -65,31 +66,12 @@ pub(crate) struct ClientDetails {
     pub name: String,
     pub user_name: String,
     pub has_authenticated: bool,
-    pub library_name: String,
-    pub library_version: String,
+    /// Change it through [`Client::update_identity`].
+    pub identity: ClientIdentity,
     pub flags: BTreeSet<char>,
-    /// The setting of CLIENT MAINT_NOTIFICATIONS.
-    pub accepts_maintenance_pushes: bool,
     pub has_used_shard_channels: bool,
     /// 0 for tracking without redirection.
     pub tracking_redirect: Option<ClientId>,
-}
-
-impl ClientDetails {
-    /// The library's name without the suffix that a wrapper adds, as in `ioredis(bullmq)`.
-    pub fn get_library(&self) -> &str {
-        self.library_name.split('(').next().unwrap_or_default()
-    }
-
-    /// It sends the version of its package `@redis/client`.
-    pub fn is_node_redis_4(&self) -> bool {
-        self.get_library() == "node-redis" && self.library_version.starts_with("1.")
-    }
-
-    /// Whether the library replaces a connection on which MOVED names the same node.
-    pub fn reconnects_on_self_redirect(&self) -> bool {
-        self.get_library() == "ioredis" && !self.library_version.starts_with("5.")
-    }
 }
 
 /// What CLIENT LIST shows and each batch changes. Only the connection's task writes it.
@@ -132,6 +114,8 @@ pub(crate) struct Client {
     pub waker: Waker,
     pub activity: ClientActivity,
     pub details: Mutex<ClientDetails>,
+    /// The profile of `details.identity`.
+    profile: AtomicCell<&'static ClientProfile>,
     pub block_state: AtomicCell<BlockState>,
     /// Indexed by `ChannelKind`. Locked after the subscription registry.
     pub subscriptions: Mutex<[BTreeSet<Vec<u8>>; 3]>,
@@ -234,8 +218,15 @@ impl Client {
         report.map(|report| report.1)
     }
 
-    pub fn is_ioredis(&self) -> bool {
-        self.details.lock().get_library() == "ioredis"
+    #[inline]
+    pub fn get_profile(&self) -> &'static ClientProfile {
+        self.profile.load()
+    }
+
+    pub fn update_identity(&self, update: impl FnOnce(&mut ClientIdentity)) {
+        let identity = &mut self.details.lock().identity;
+        update(identity);
+        self.profile.store(identity.find_profile());
     }
 
     /// Whether closing the connection could make its client send a watched transaction without WATCH.
@@ -356,6 +347,7 @@ impl Clients {
             waker,
             activity: ClientActivity::default(),
             details: Mutex::default(),
+            profile: AtomicCell::new(ClientIdentity::default().find_profile()),
             block_state: AtomicCell::default(),
             subscriptions: Mutex::default(),
             subscription_bytes: AtomicUsize::new(0),

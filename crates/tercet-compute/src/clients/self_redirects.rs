@@ -67,7 +67,7 @@ impl SelfRedirects {
     pub fn record_replica_readers(&self, clients: &[Arc<Client>]) {
         let readers = clients.iter().filter(|client| {
             client.endpoints.role == EndpointRole::Replica
-                && client.is_ioredis()
+                && client.get_profile().reorders_self_redirected_read()
                 && client.find_last_command().is_some_and(|spec| spec.is_pure_read())
         });
         *self.replica_reader_hosts.lock() =

@@ -70,13 +70,17 @@ impl ServerContext<'_> {
         attribute: &[u8],
         value: &[u8],
     ) -> CommandResult {
-        let (details, name) = (&mut *self.session.client.details.lock(), quote_argument(attribute));
-        let field = match &*parse_keyword(attribute) {
-            "lib-name" => &mut details.library_name,
-            "lib-ver" => &mut details.library_version,
+        let name = quote_argument(attribute);
+        let is_name = match &*parse_keyword(attribute) {
+            "lib-name" => true,
+            "lib-ver" => false,
             _ => return Err(format!("Unrecognized option '{name}'").into()),
         };
-        *field = parse_printable(value, &name)?;
+        let value = parse_printable(value, &name)?;
+        self.session.client.update_identity(|identity| match is_name {
+            true => identity.library_name = value,
+            false => identity.library_version = value,
+        });
         self.reply.write_ok();
         Ok(())
     }
@@ -87,7 +91,8 @@ impl ServerContext<'_> {
         if is_enabled && !self.reply.is_resp3() {
             return Err("CLIENT MAINT_NOTIFICATIONS requires RESP3".into());
         }
-        self.session.client.details.lock().accepts_maintenance_pushes = is_enabled;
+        let client = &self.session.client;
+        client.update_identity(|identity| identity.accepts_maintenance_pushes = is_enabled);
         self.reply.write_ok();
         Ok(())
     }

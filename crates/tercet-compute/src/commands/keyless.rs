@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rustix::io::ioctl_fionread;
 use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, ServerCommand};
+use tercet_pipeline::UnconfirmedError;
 
 use super::make_coded_error;
 use crate::map_reload::find_fallback_redirect;
@@ -15,10 +16,6 @@ use crate::session::SessionState;
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// Leaves a client time to find the new owners within the 10 s of a takeover.
 const LONG_OUTAGE: Duration = Duration::from_secs(5);
-/// A client that sends nothing for this long after a request is taken to await each reply.
-const IDLE_TIME: Duration = Duration::from_millis(800);
-/// GLIDE's requests time out after 250 ms.
-const GLIDE_IDLE_TIME: Duration = Duration::from_millis(100);
 
 /// Whether a command waits for `Node::confirm_metadata`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -153,14 +150,11 @@ impl SessionState {
     /// An error that makes the client reload its map and repeat the command, unless the retry could
     /// follow the client's later commands.
     async fn find_retryable_error(&self, retry: Retry) -> Option<CommandError> {
-        let (idle_time, needs_redirect) = match self.client.details.lock().get_library() {
-            // These leave a node that has closed its connections.
-            library if library == "ioredis" || self.is_fred => return None,
-            // Early versions of ioredis 5 send no name.
-            "" => (IDLE_TIME, false),
-            "redis-rs" => (IDLE_TIME, true),
-            library if library.starts_with("Glide") => (GLIDE_IDLE_TIME, true),
-            _ => return Some(make_unconfirmed_error("CLUSTERDOWN")),
+        let (idle_time, needs_redirect) = match self.client.get_profile().unconfirmed_error {
+            UnconfirmedError::Never => return None,
+            UnconfirmedError::ClusterDown => return Some(make_unconfirmed_error("CLUSTERDOWN")),
+            UnconfirmedError::ClusterDownIfIdle(idle_time) => (idle_time, false),
+            UnconfirmedError::RedirectIfIdle(idle_time) => (idle_time, true),
         };
         let node = self.node;
         // Part of a pipeline that arrived before the outage may have executed, and would be repeated.

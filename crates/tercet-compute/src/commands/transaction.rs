@@ -136,7 +136,7 @@ impl SessionState {
             && !matches!(spec.handler, Handler::Server(ServerCommand::Watch))
             && match &self.watches {
                 Some(watches) => watches.contains_slot(slot),
-                None => self.client.details.lock().get_library() == "go-redis",
+                None => self.client.get_profile().repeats_queued_commands_singly,
             }
     }
 }

@@ -10,7 +10,6 @@
 //! `journal/clients-forwarding.md` has the reasons, and the argument for I7 and I8.
 
 mod continuity;
-mod policy;
 
 use std::collections::VecDeque;
 use std::io;
@@ -30,7 +29,6 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 pub(crate) use self::continuity::{BACKLOG_DURATION, Continuity};
-pub(crate) use self::policy::Policy;
 
 /// Tunnels to or from a node without this version have no acceptance, confirmation or hangup.
 pub(crate) const HANGUP_VERSION: ClusterVersion = ClusterVersion(5);

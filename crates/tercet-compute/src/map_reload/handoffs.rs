@@ -10,14 +10,12 @@ use std::time::Duration;
 use tercet_cluster::Topology;
 use tercet_commands::{Handler, ServerCommand};
 use tercet_log::{NodeId, SlotRange};
+use tercet_pipeline::{Policy, STACK_EXCHANGE_CHANNEL};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{
-    Moves, PROPAGATION_DELAY, STACK_EXCHANGE_CHANNEL, add_moves, encode_push, find_moves, send_push,
-};
+use super::{Moves, PROPAGATION_DELAY, add_moves, encode_push, find_moves, send_push};
 use crate::clients::{Client, MAX_MOVE_REPORT_AGE};
-use crate::forwarding::Policy;
 use crate::node::Node;
 
 /// node-redis emits an error if a push concerns a node that it is still connecting to, or removing,
@@ -113,14 +111,13 @@ fn report_handoffs(node: &Node, topology: &Topology, moves: &Moves) {
     node.slots.subscriptions.deliver(STACK_EXCHANGE_CHANNEL, b"*");
     let mut pipelining_clients = Vec::new();
     for client in node.clients.collect_all() {
-        let details = client.details.lock();
-        match Policy::from_client(&details) {
-            _ if !details.accepts_maintenance_pushes => {}
+        let (details, profile) = (client.details.lock(), client.get_profile());
+        match profile.forwarding {
+            _ if !details.identity.accepts_maintenance_pushes => {}
             Some(Policy::Temporary(_)) => pipelining_clients.push(client.clone()),
             Some(_) => send_push(&client, &push),
-            // redis-py moves its shard channels only when it reloads the map.
             None if details.has_used_shard_channels
-                && details.get_library() == "redis-py"
+                && profile.moves_channels_on_map_reload
                 && is_leaving =>
             {
                 send_push(&client, &push)

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use tercet_cluster::{Owner, Topology};
 use tercet_log::{NodeId, SlotRange};
+use tercet_pipeline::{STACK_EXCHANGE_CHANNEL, SelfRedirectRetry};
 use tercet_resp::{Protocol, ReplyWriter};
 use tokio::time::{sleep, timeout};
 
@@ -25,11 +26,6 @@ use crate::config::split_address;
 use crate::node::Node;
 use crate::replication::read_time;
 
-/// Libraries that are tested to follow a MOVED that names the node itself, and then reload the map.
-/// redis-rs does too, but stops all its requests if it asks the silent node for the map.
-const REDIRECTED_LIBRARIES: [&str; 2] = ["ioredis", "go-redis"];
-/// StackExchange.Redis subscribes to this channel, and reloads the map on any message.
-const STACK_EXCHANGE_CHANNEL: &[u8] = b"__Booksleeve_MasterChanged";
 /// Clients reload once, so the notification waits this long for the other slots that are moving.
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(500);
 /// A client may ask any node for the map, so the others need time to receive the topology.
@@ -102,21 +98,19 @@ fn report_takeovers(node: &Node, previous: &Topology, push: &[u8]) {
     let clients = node.clients.collect_all();
     node.self_redirects.record_replica_readers(&clients);
     for client in clients {
-        let details = client.details.lock();
-        // ioredis 6 ends the connection, loses the TLS records behind the MOVED, and repeats their writes.
-        let would_lose_replies =
-            node.config.tls_certificate.is_some() && details.reconnects_on_self_redirect();
-        // go-redis asks for the push, but by default does not act on it.
-        if may_redirect
-            && REDIRECTED_LIBRARIES.contains(&details.get_library())
-            && !would_lose_replies
-        {
+        let profile = client.get_profile();
+        let follows_redirect = match profile.self_redirect_retry {
+            SelfRedirectRetry::Unsupported => false,
+            SelfRedirectRetry::InOrder | SelfRedirectRetry::OnSameConnection => true,
+            // It would lose the TLS records behind the MOVED, and repeat their writes.
+            SelfRedirectRetry::OnNewConnection => node.config.tls_certificate.is_none(),
+        };
+        if may_redirect && follows_redirect {
             client.redirect_deadline.store(redirect_deadline);
         }
-        // redis-py reads the push after it has routed a pipeline's first command. The later ones would
-        // follow the new map, and overtake that one's redirect.
-        let would_reorder = details.get_library() == "redis-py" && !details.has_used_shard_channels;
-        if details.accepts_maintenance_pushes && !would_reorder {
+        let details = client.details.lock();
+        let would_reorder = profile.reads_push_inside_pipeline && !details.has_used_shard_channels;
+        if details.identity.accepts_maintenance_pushes && !would_reorder {
             send_push(&client, push);
         }
     }

@@ -90,10 +90,10 @@ async fn notify_observers(node: &Node, range: SlotRange) {
     }
 }
 
-/// After MOVED, node-redis asks the same node for the map, and others only if that fails.
+/// Fails after a fallback redirect, for a client that asks other nodes for the map only then.
 pub(crate) fn check_map_request(node: &Node, client: &Client) -> CommandResult {
     if read_time() > node.continuity.fallback_time.load() + RELOAD_DURATION
-        || client.details.lock().get_library() != "node-redis"
+        || !client.get_profile().asks_same_node_for_map
     {
         return Ok(());
     }

@@ -21,12 +21,13 @@ use ahash::HashMap;
 use parking_lot::RwLock;
 use smallvec::SmallVec;
 use tercet_log::{Epoch, NodeId, SLOT_COUNT, Slot, SlotRange};
+use tercet_pipeline::MovePolicy;
 use tercet_resp::{ReplyWriter, hash_slot};
 use tokio::sync::{Notify, watch};
 
 pub(crate) use self::bus::{Bus, PublishScope};
 pub(crate) use self::feeds::{FeedRequest, receive_feed};
-use self::move_policy::MovePolicy;
+use self::move_policy::find_move_policy;
 pub(crate) use self::move_policy::may_subscribe_anywhere;
 pub(crate) use self::outbox::{Message, Outbox, Publication};
 use self::patterns::PatternIndex;
@@ -282,7 +283,7 @@ impl Subscriptions {
 
 /// Returns whether it has ended the subscription to `channel`, whose slot has moved.
 fn try_end_subscription(client: &Client, channel: &[u8], is_draining: bool) -> bool {
-    let (kind, policy) = (ChannelKind::Shard, MovePolicy::from_client(client));
+    let (kind, policy) = (ChannelKind::Shard, find_move_policy(client));
     if policy == MovePolicy::Keep || (policy == MovePolicy::KeepUntilDrain && !is_draining) {
         return false;
     }

@@ -3,30 +3,27 @@
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use quanta::Instant;
 use tercet_commands::{
-    CommandError, CommandFlags, CommandResult, CommandSpec, Handler, Outcome, ServerCommand,
-    find_command, resolve_command,
+    CommandError, CommandFlags, CommandResult, CommandSpec, Handler, ServerCommand, find_command,
+    resolve_command,
 };
 use tercet_log::Slot;
 use tercet_resp::Protocol;
 
-use super::disconnection::may_overwrite;
 use super::forward::Route;
 use super::parking::is_leaving;
 use super::replies::ReplyQueue;
 use super::{SessionState, SlotScope};
 use crate::clients::Origin;
 use crate::commands::{make_abort_error, queue_command};
-use crate::long_names::is_long_name;
 use crate::map_reload::check_map_request;
 use crate::owned_command::{OwnedCommand, SharedInput};
-use crate::pubsub::{PublishScope, may_subscribe_anywhere};
+use crate::pubsub::may_subscribe_anywhere;
 use crate::replication::ClockReading;
 use crate::residency::KeyFetch;
-use crate::slots::{Access, LockedSlot};
+use crate::slots::LockedSlot;
 
 pub(super) enum Dispatch {
     Completed,
@@ -97,8 +94,10 @@ impl Batch {
         if matches!(spec.handler, Handler::Server(Info))
             || state.client.activity.last_command.get() == 0
         {
-            state.detect_fred(arguments);
-            state.detect_redis_rb(spec, arguments[0]);
+            let previous = state.client.find_last_command();
+            state.client.update_identity(|identity| {
+                identity.fingerprint = identity.fingerprint.add_command(previous, spec, arguments);
+            });
         }
         state.client.activity.last_command.set(spec.index as u64 + 1);
         let slot = self.validate_command(state, spec, arguments).map_err(|error| match error {
@@ -222,118 +221,6 @@ impl Batch {
             state.check_read_order(spec, arguments)?;
         }
         Ok(slot)
-    }
-
-    /// Whether neither MONITOR nor CLIENT PAUSE applies to the command.
-    #[inline]
-    fn can_execute_inline(&self, state: &SessionState, is_write: bool) -> bool {
-        !state.node.monitors.is_active()
-            && !state.node.pause.is_active(self.now.monotonic, is_write)
-    }
-
-    /// Returns the command's execution time.
-    #[inline]
-    fn end_command(&mut self) -> Duration {
-        let end = Instant::now();
-        end - std::mem::replace(&mut self.command_start, end)
-    }
-
-    /// Returns false, with no reply written, if the command must wait.
-    fn try_publish(
-        &mut self,
-        state: &mut SessionState,
-        replies: &mut ReplyQueue,
-        spec: &CommandSpec,
-        slot: Option<Slot>,
-        arguments: &[&[u8]],
-    ) -> bool {
-        let (node, waker) = (state.node, &state.client.waker);
-        self.retained_slot = None;
-        let admission =
-            slot.map(|slot| node.slots.try_admit(slot, Access::Read, self.arrival, waker));
-        if matches!(admission, Some(Err(_)))
-            || (slot.is_none() && !node.is_metadata_confirmed(self.arrival))
-            || state.metadata.generation != node.metadata.get_generation()
-            || !self.can_execute_inline(state, true)
-            || is_long_name(arguments[1])
-        {
-            return false;
-        }
-        let scope = if slot.is_some() { PublishScope::Shard } else { PublishScope::Cluster };
-        let offset = replies.get_offset();
-        let mut reply = replies.get_writer(state.protocol);
-        reply.write_count(node.bus.publish(scope, arguments[1], arguments[2]));
-        let (encoded, duration) = (&reply.buffer[offset..], self.end_command());
-        state.record_call(slot, (spec, arguments), encoded, duration, Origin::Client);
-        replies.finish_reply(offset, None, state.finish_command());
-        true
-    }
-
-    /// The hot path. Returns `None`, with no reply written, if the command must become an operation.
-    #[inline]
-    fn try_execute(
-        &mut self,
-        state: &mut SessionState,
-        replies: &mut ReplyQueue,
-        spec: &CommandSpec,
-        slot: Slot,
-        arguments: &[&[u8]],
-    ) -> Option<Dispatch> {
-        let node = state.node;
-        let access = Access::from_command(spec);
-        if (access == Access::Insert && node.ownership.is_out_of_memory())
-            || !self.can_execute_inline(state, !spec.is_pure_read())
-        {
-            return None;
-        }
-        let admission = match self.retained_slot.take().filter(|locked| locked.slot == slot) {
-            Some(locked) => locked.readmit(access, self.arrival, &state.client.waker),
-            None => node.slots.try_admit(slot, access, self.arrival, &state.client.waker),
-        };
-        let mut locked = admission.ok()?;
-        if access != Access::Read {
-            let arrival = self.arrival.monotonic;
-            let has_conflict = || may_overwrite(node, spec, arguments, arrival);
-            state.admit_write(&mut locked, arrival, has_conflict).ok()?;
-        }
-        let mut execution = state.create_execution(self.now, state.may_read_committed(spec));
-        execution.attach_slot(locked, self.now);
-        let offset = replies.get_offset();
-        let mut reply = replies.get_writer(state.protocol);
-        if spec.is_pure_read() {
-            execution.max_reply_bytes = self.max_cost;
-        }
-        let outcome = (execution.estimate_cost(spec, arguments) <= self.max_cost)
-            .then(|| execution.execute_command(spec, arguments, &mut reply));
-        if !matches!(outcome, Some(Outcome::Succeeded | Outcome::Failed)) {
-            let is_missing = matches!(outcome, Some(Outcome::NotResident)) && !self.has_fetched;
-            let fetch = is_missing.then(|| execution.start_fetches(spec, arguments)).flatten();
-            // At most an expiry or a new stream consumer is logged, on which the retry will depend.
-            reply.buffer.truncate(offset);
-            _ = execution.finish();
-            return fetch.map(Dispatch::FetchPending);
-        }
-        state.track_keys(&mut execution, spec, arguments);
-        let duration = self.end_command();
-        let encoded = &reply.buffer[offset..];
-        state.record_call(Some(slot), (spec, arguments), encoded, duration, Origin::Client);
-        let result;
-        (result, self.retained_slot) = execution.finish_retaining_lock();
-        state.finish_tracked_reads();
-        let dependency = result.unwrap_or_else(|error| {
-            reply.buffer.truncate(offset);
-            state.write_rejection(None, &error, &mut reply);
-            None
-        });
-        if dependency.as_ref().is_some_and(|dependency| dependency.is_write) {
-            state.written_slot = Some(slot);
-        }
-        // A read that waits for a commit can still be refused together with an earlier one.
-        if dependency.as_ref().is_none_or(|dependency| dependency.is_write) {
-            replies.record_execution(SlotScope::One(slot));
-        }
-        replies.finish_reply(offset, dependency, state.finish_command());
-        Some(Dispatch::Completed)
     }
 }
 

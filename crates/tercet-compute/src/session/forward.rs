@@ -10,6 +10,7 @@ use tercet_commands::{
     resolve_command,
 };
 use tercet_log::{NodeId, Slot, Time};
+use tercet_pipeline::{PipelineRetry, Policy};
 use tercet_resp::{Protocol, RequestParser, encode_request};
 use tercet_wire::ClusterVersion;
 
@@ -20,7 +21,7 @@ use super::{BatchEnd, ReplyMode, Session, SessionState, SlotScope};
 use crate::acl::User;
 use crate::clients::Client;
 use crate::execution::make_unserved_error;
-use crate::forwarding::{BACKLOG_DURATION, HANGUP_VERSION, MAX_HOP_COUNT, Policy, Request};
+use crate::forwarding::{BACKLOG_DURATION, HANGUP_VERSION, MAX_HOP_COUNT, Request};
 use crate::replication::{ClockReading, read_time};
 use crate::slots::{Access, AdmissionError};
 
@@ -169,14 +170,11 @@ impl SessionState {
         if self.watches.is_some() {
             return Some(Policy::WatchedSlots);
         }
-        let details = self.client.details.lock();
-        if !details.library_name.is_empty() || self.is_fred {
-            Policy::from_client(&details)
-        } else if read_time() <= self.forwarding.inspection_deadline {
-            Some(Policy::ListedKeys)
-        } else {
-            self.is_redis_rb.then_some(Policy::WHOLE_PIPELINES)
+        let profile = self.client.get_profile();
+        if profile.may_inspect_listed_keys && read_time() <= self.forwarding.inspection_deadline {
+            return Some(Policy::ListedKeys);
         }
+        profile.forwarding
     }
 
     /// On MOVED, node-redis reloads its map and fails the commands in flight to a drained node. ASK
@@ -185,7 +183,7 @@ impl SessionState {
         // Without that permission, it would discard the reply of the executed command.
         let is_permitted = |spec| self.user.check_command(spec, &[b"asking"]).is_ok();
         self.forwarding.blocking_slots.contains(&slot)
-            && self.client.details.lock().get_library() == "node-redis"
+            && self.client.get_profile().fails_requests_on_map_reload
             && is_leaving(self.node)
             && self.watches.is_none()
             && self
@@ -318,8 +316,9 @@ impl SessionState {
         }
         let (spec, slot, _) = iter_requests(input).next().expect("the request has a slot");
         // The rest of an ioredis pipeline may use other slots, which would be forwarded.
-        let starts_pipeline =
-            is_first && !self.forwarding.is_pipeline_forwarded && !self.client.is_ioredis();
+        let starts_pipeline = is_first
+            && !self.forwarding.is_pipeline_forwarded
+            && self.client.get_profile().pipeline_retry != PipelineRetry::WholeIfErrorsAreEqual;
         if self.would_split_pipeline(slot, &input[request_length..], starts_pipeline) {
             return Decision::Redirect(self.redirect_slot(slot));
         }
@@ -362,7 +361,7 @@ impl SessionState {
     /// Whether one of the next requests for `slot` will be redirected, and the client needs the same
     /// for the current one. If `is_first`, that is harmless, so input that is not known counts too.
     fn would_split_pipeline(&self, slot: Slot, mut later_input: &[u8], is_first: bool) -> bool {
-        if !Policy::repeats_whole_pipelines(&self.client.details.lock()) {
+        if !self.client.get_profile().repeats_whole_pipelines() {
             return false;
         }
         let (mut parser, mut transaction_bytes) = (RequestParser::default(), None);

@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use super::operation::{Completion, Operation};
 use super::parking::{PARK_TIMEOUT, RETRY_INTERVAL, expects_redirects, make_disconnection_error};
-use super::partial_pipeline::PARTIAL_PIPELINE_ERROR;
+use super::partial_pipeline::make_partial_pipeline_error;
 use super::{SessionState, SlotScope};
 use crate::forwarding::{HANGUP_VERSION, Request, SILENCE_TIMEOUT, Tunnel};
 use crate::replication::read_clocks;
@@ -135,8 +135,8 @@ impl ForwardedPipeline {
                 let reply = &replies[offset..];
                 if is_refusal(reply) && state.would_repeat_write(reply.starts_with(b"-MOVED ")) {
                     replies.truncate(offset);
-                    ReplyWriter::new(&mut replies, state.protocol)
-                        .write_error(PARTIAL_PIPELINE_ERROR);
+                    make_partial_pipeline_error()
+                        .write_to(&mut ReplyWriter::new(&mut replies, state.protocol));
                 }
                 state.decode_script_error(&mut replies, offset);
             }

@@ -33,8 +33,7 @@ impl SessionState {
         // A WATCH on another owner follows the client's last EXEC, and precedes this node's service.
         if let WatchHistory::AllWatched { last_exec_time } = std::mem::take(&mut self.watch_history)
             && self.node.slots.get_service_start(slot) > last_exec_time
-            && (self.client.is_ioredis()
-                || self.client.details.lock().get_library().starts_with("Glide"))
+            && self.client.get_profile().routes_watch_separately
         {
             let reason = "the slot has changed owner, so its WATCH may have been lost. Repeat both";
             return Err(make_abort_error(&reason.into()));

@@ -1,6 +1,6 @@
 //! The protocol state of one client connection, without socket I/O.
 //!
-//! A data command whose slot is ready executes in [`dispatch`], straight from the read buffer to
+//! A data command whose slot is ready executes [`inline`], straight from the read buffer to
 //! the reply buffer, with no allocation. If it lacks a key, it stays in the input until the fetch
 //! ends. Every other command becomes an [`operation`]: a future that owns the session state until it
 //! completes. Later commands wait for either (I8), while earlier replies and push messages still go
@@ -13,6 +13,8 @@ mod dispatch;
 mod forward;
 mod forwarded_pipeline;
 mod forwarded_scripts;
+mod inline;
+mod late_refusals;
 mod lost_watch;
 mod memory_account;
 mod operation;
@@ -36,8 +38,7 @@ use std::task::{Context, Poll, Waker, ready};
 
 use quanta::Instant;
 use tercet_commands::{Handler, MAX_INLINE_COST};
-use tercet_log::{Slot, Time};
-use tercet_prefetch::PrefetchQueue;
+use tercet_log::Time;
 use tercet_resp::{Limits, Protocol, ProtocolError, ReplyWriter, RequestParser};
 
 use self::delegation::MAX_INLINE_ARGUMENT_COUNT;
@@ -53,7 +54,6 @@ use self::retry_order::ExpectedRetries;
 pub(crate) use self::state::{ReplyMode, SessionState};
 use crate::client_memory::UNCHARGED_BYTES;
 use crate::clients::{BlockState, Client, Endpoints};
-use crate::execution::prefetch_requests;
 use crate::owned_command::{OwnedCommand, SharedInput};
 use crate::replication::{ClockReading, read_clocks, read_time};
 use crate::residency::KeyFetch;
@@ -161,35 +161,6 @@ impl Session {
             read_ahead_time: Time(0),
             has_read_all_input: false,
         }
-    }
-
-    /// The first prefetch step for a turn, once the session itself is requested.
-    #[inline]
-    pub fn queue_state(&self, queue: &mut PrefetchQueue) {
-        queue.push_value(&*self.client);
-        queue.push_value(&*self.memory_account);
-        self.state.as_deref().inspect(|&state| queue.push_value(state));
-        self.replies.queue_replies(queue);
-    }
-
-    /// The second prefetch step.
-    #[inline]
-    pub fn queue_logs(&self, queue: &mut PrefetchQueue) {
-        self.replies.queue_logs(queue);
-    }
-
-    /// Queues the lookups of the bytes that [`Self::advance`] will get next. The caller finishes the
-    /// prefetcher's lookups before that. Returns whether it has enough of them.
-    #[inline]
-    pub fn scan_input(&mut self, received: &[u8]) -> bool {
-        let mut prefetcher = self.worker.prefetcher.borrow_mut();
-        if !received.is_empty()
-            && self.input.is_empty()
-            && self.state.as_ref().is_some_and(|state| state.is_authenticated)
-        {
-            self.scanned_length = prefetcher.scan_requests(&self.worker.node.slots, received);
-        }
-        prefetcher.has_enough_lookups()
     }
 
     #[inline]
@@ -367,7 +338,8 @@ impl Session {
                     state.operation_scope = state.find_scope(command.spec, command.slot);
                     let is_read = command.spec.is_pure_read()
                         && matches!(command.spec.handler, Handler::Data(_));
-                    self.replies.running_scope = state.operation_scope.filter(|_| !is_read);
+                    self.replies.late_refusals.running_scope =
+                        state.operation_scope.filter(|_| !is_read);
                     self.memory_account
                         .set_operation_bytes(command.get_size_bytes() + state.get_retained_bytes());
                     let may_reroute = state.reroute != Reroute::Requested
@@ -421,14 +393,6 @@ impl Session {
         })
     }
 
-    /// Starts the fetches of the requests that follow the first of `input`, which has `length`.
-    fn prefetch_pipeline(&mut self, slot: Slot, input: &[u8], length: usize) {
-        if self.fetched_length <= length && length < input.len() {
-            self.fetched_length =
-                length + prefetch_requests(self.worker.node, slot, &input[length..]);
-        }
-    }
-
     /// A failure refuses the slot or closes the connection, which the next dispatch finds.
     fn poll_fetch(&mut self) -> Poll<()> {
         if let (Some(fetch), Some(state)) = (&self.awaited_fetch, &mut self.state) {
@@ -464,7 +428,8 @@ impl Session {
             return self.finish_delegation(state, reply);
         }
         if rerouted_command.is_some() {
-            (self.rerouted_command, self.replies.running_scope) = (rerouted_command, None);
+            (self.rerouted_command, self.replies.late_refusals.running_scope) =
+                (rerouted_command, None);
             self.worker.recycle_buffer(reply);
             self.memory_account.set_operation_bytes(0);
             self.state = Some(state);
@@ -473,11 +438,11 @@ impl Session {
         if std::mem::take(&mut state.must_flush_messages) {
             self.replies.append_buffer(self.client.take_messages());
         }
-        let is_read = self.replies.running_scope.take().is_none();
+        let is_read = self.replies.late_refusals.running_scope.take().is_none();
         if let Some(scope) = state.operation_scope.filter(|&scope| !state.refusals.contains(scope))
         {
             // Only a read can have started before an earlier one was refused.
-            if let Some(error) = self.replies.find_late_refusal(scope) {
+            if let Some(error) = self.replies.late_refusals.find_error(scope) {
                 dependency = None;
                 reply.clear();
                 state.write_rejection(
@@ -498,22 +463,6 @@ impl Session {
         self.parser.set_limits(get_request_limits(&state));
         self.state = Some(state);
         self.apply_late_refusals();
-    }
-
-    #[inline]
-    fn apply_late_refusals(&mut self) {
-        if (!self.replies.late_refusals.is_empty() || self.replies.has_unknown_outcome)
-            && let Some(state) = &mut self.state
-        {
-            if std::mem::take(&mut self.replies.has_unknown_outcome) {
-                state.record_unknown_outcome();
-            }
-            for (slot, error) in std::mem::take(&mut self.replies.late_refusals) {
-                // The retry of a write that changed nothing may change something.
-                state.refusals.record_write_error(&error);
-                state.refuse_slot(slot, error);
-            }
-        }
     }
 
     /// Whether the connection must close without sending its remaining output.

@@ -18,7 +18,6 @@ use super::disconnection::may_any_overwrite;
 use super::{SessionState, SlotScope};
 use crate::clients::Client;
 use crate::execution::{MissingKeys, make_unserved_error};
-use crate::forwarding::Policy;
 use crate::map_reload::find_fallback_redirect;
 use crate::node::MemoryState;
 use crate::node::Node;
@@ -139,20 +138,15 @@ impl SessionState {
         }
     }
 
-    /// After TRYAGAIN, ioredis 6 would send each command of a pipeline to a random node.
     fn make_takeover_error(&self, slot: Slot) -> CommandError {
-        match self.client.is_ioredis() {
+        match self.client.get_profile().scatters_retries {
             true => CommandError::ClusterDown { slot },
             false => make_unserved_error(slot),
         }
     }
 
-    /// After CLUSTERDOWN, these do not ask another node for the map, and would stay in a partitioned zone.
     fn make_quorum_error(&self, slot: Slot) -> CommandError {
-        let needs_redirect = match self.client.details.lock().get_library() {
-            "node-redis" | "redis-py" | "valkey-py" => true,
-            library => library.starts_with("Glide"),
-        };
+        let needs_redirect = self.client.get_profile().stays_after_cluster_down;
         let redirect = needs_redirect.then(|| find_fallback_redirect(self.node, slot)).flatten();
         redirect.unwrap_or(CommandError::ClusterDown { slot })
     }
@@ -188,7 +182,7 @@ impl SessionState {
     /// others. So they wait for slow loads, except in a takeover, which must not delay other slots.
     pub(super) fn must_repeat_fetch(&self) -> bool {
         let (now, takeover_time) = (read_time(), self.node.continuity.takeover_time.load());
-        Policy::repeats_whole_pipelines(&self.client.details.lock())
+        self.client.get_profile().repeats_whole_pipelines()
             && !self.refusals.has_timed_out
             && now < self.start_time + LOAD_TIMEOUT
             && takeover_time.is_none_or(|time| now > time + LOAD_TIMEOUT)
@@ -239,7 +233,7 @@ impl SessionState {
 
 /// Whether `client` may have [half-closed](super::disconnection) because the node's slots have left.
 pub(super) fn expects_redirects(node: &Node, client: &Client) -> bool {
-    client.is_ioredis() && is_leaving(node)
+    client.get_profile().half_closes_on_slot_loss && is_leaving(node)
 }
 
 /// Whether `node` is giving up all its slots.

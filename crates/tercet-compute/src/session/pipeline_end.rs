@@ -10,7 +10,6 @@
 
 use std::time::Duration;
 
-use tercet_commands::{Handler, ServerCommand};
 use tercet_log::Time;
 use tercet_resp::Protocol;
 
@@ -96,14 +95,6 @@ impl SessionState {
     #[inline]
     fn awaits_pipeline_end(&self) -> bool {
         self.refusals.is_active() || self.forwarding.is_pipeline_forwarded
-    }
-
-    /// Call for INFO. fred sends no name, but its handshake has CLIENT ID and then INFO SERVER.
-    #[cold]
-    pub(super) fn detect_fred(&mut self, arguments: &[&[u8]]) {
-        let previous = self.client.find_last_command().map(|spec| spec.handler);
-        self.is_fred |= matches!(previous, Some(Handler::Server(ServerCommand::ClientId)))
-            && matches!(arguments, [_, section] if section.eq_ignore_ascii_case(b"server"));
     }
 }
 

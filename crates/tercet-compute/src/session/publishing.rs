@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use tercet_commands::{CommandResult, CommandSpec, Handler, ServerCommand};
+use tercet_pipeline::Callers;
 
 use super::replies::ReplyQueue;
 use super::{Session, SessionState};
@@ -42,11 +43,13 @@ impl SessionState {
     /// another caller's, whose writes a retry could repeat or reorder.
     #[cold]
     pub(super) fn end_other_message_refusal(&mut self, spec: &CommandSpec) {
-        let is_same_caller = match (self.client.details.lock().get_library(), spec.handler) {
-            ("redis-py" | "valkey-py" | "jedis" | "go-redis", _) => true,
-            // Most unnamed clients have one caller, and a wrong guess refuses no write.
-            ("", Handler::Server(ServerCommand::Publish)) => true,
-            _ => false,
+        let is_same_caller = match self.client.get_profile().callers {
+            Callers::One => true,
+            // A wrong guess refuses no write.
+            Callers::PresumablyOne => {
+                matches!(spec.handler, Handler::Server(ServerCommand::Publish))
+            }
+            Callers::Several => false,
         };
         if !is_same_caller {
             self.refusals.remove_write_error();
@@ -81,7 +84,7 @@ impl SessionState {
     #[inline]
     pub(super) fn release_publication(&mut self, replies: &mut ReplyQueue) {
         let Some(publication) = self.publication.take() else { return };
-        if replies.has_unknown_outcome || self.refusals.check_message().is_err() {
+        if replies.late_refusals.has_unknown_outcome || self.refusals.check_message().is_err() {
             return publication.decide(false);
         }
         replies.await_publication(&publication);

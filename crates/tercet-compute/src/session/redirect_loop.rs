@@ -33,8 +33,7 @@ impl SessionState {
     /// Call before a command for `slot` becomes an operation, or starts a pipeline with a MOVED.
     #[inline]
     pub(super) fn break_redirect_loop(&mut self, slot: Slot) -> CommandResult {
-        // phpredis does not name itself.
-        if self.node.slots.is_served(slot) || !self.client.details.lock().library_name.is_empty() {
+        if self.node.slots.is_served(slot) || !self.client.get_profile().may_loop_on_redirects {
             return Ok(());
         }
         self.find_replica_redirect(slot).map_or(Ok(()), |error| Err(self.refuse_slot(slot, error)))

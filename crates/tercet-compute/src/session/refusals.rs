@@ -202,7 +202,8 @@ impl SessionState {
         self.refusals.record_error(scope, error);
         if let CommandError::Moved { slot, .. } = *error {
             self.forwarding.record_redirect(slot);
-            self.refusals.must_withhold_redirect |= self.is_fred;
+            self.refusals.must_withhold_redirect |=
+                self.client.get_profile().reorders_on_first_redirect;
         }
     }
 

@@ -1,22 +1,19 @@
 //! A connection's output: encoded replies, released in order as the records they depend on commit.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::task::Poll;
 
-use tercet_commands::CommandError;
-use tercet_log::Slot;
 use tercet_prefetch::PrefetchQueue;
 use tercet_resp::{Protocol, ReplyWriter};
 
 use super::SlotScope;
-use super::partial_pipeline::PARTIAL_PIPELINE_ERROR;
+use super::late_refusals::{FailurePass, LateRefusals, PendingRequest};
 use crate::client_memory::UNCHARGED_BYTES;
 use crate::clients::Client;
 use crate::commit_dependency::CommitDependency;
 use crate::pubsub::Publication;
-use crate::replication::CommitError;
 use crate::statistics::Total;
 use crate::worker::{MAX_POOLED_BUFFER_BYTES, Worker};
 
@@ -67,16 +64,7 @@ pub(super) struct ReplyQueue {
     next_sequence_number: u64,
     /// Replies from this sequence number on wait only for a confirmation.
     commit_sequence_end: u64,
-    /// The pending replies of commands that wrote nothing.
-    pending_read_count: usize,
-    /// While there are such replies, `next_sequence_number` at the latest execution in each scope.
-    last_executions: BTreeMap<SlotScope, u64>,
-    /// The scope of the running operation, unless it is a read, whose reply can still be replaced.
-    pub running_scope: Option<SlotScope>,
-    /// The retryable errors that have replaced replies. They must refuse the next commands.
-    pub late_refusals: BTreeMap<Slot, CommandError>,
-    /// A write got UNKNOWNOUTCOME, which the session's state does not know yet.
-    pub has_unknown_outcome: bool,
+    pub late_refusals: LateRefusals,
 }
 
 impl ReplyQueue {
@@ -93,11 +81,7 @@ impl ReplyQueue {
             awaited_publication: None,
             next_sequence_number: 0,
             commit_sequence_end: 0,
-            pending_read_count: 0,
-            last_executions: BTreeMap::new(),
-            running_scope: None,
-            late_refusals: BTreeMap::new(),
-            has_unknown_outcome: false,
+            late_refusals: LateRefusals::default(),
         }
     }
 
@@ -187,7 +171,9 @@ impl ReplyQueue {
             if is_delayed || dependency.is_write {
                 self.commit_sequence_end = self.next_sequence_number;
             }
-            self.pending_read_count += usize::from(!dependency.is_write);
+            if !dependency.is_write {
+                self.late_refusals.add_pending_read();
+            }
             self.pending.push_back(PendingReply {
                 range,
                 batch_offset,
@@ -200,17 +186,7 @@ impl ReplyQueue {
     /// Call before the reply of a command that a retry of an earlier one in `scope` must not follow.
     #[inline]
     pub fn record_execution(&mut self, scope: SlotScope) {
-        if self.pending_read_count > 0 {
-            self.last_executions.insert(scope, self.next_sequence_number);
-        }
-    }
-
-    #[inline]
-    pub fn find_late_refusal(&self, scope: SlotScope) -> Option<&CommandError> {
-        match scope {
-            SlotScope::One(slot) => self.late_refusals.get(&slot),
-            SlotScope::All => self.late_refusals.values().next(),
-        }
+        self.late_refusals.record_execution(scope, self.next_sequence_number);
     }
 
     /// The first prefetch step for [`Self::poll_commits`] and the send that follows it.
@@ -261,16 +237,13 @@ impl ReplyQueue {
                     if dependency.is_write {
                         prefetcher.add_committed_slot(slots, dependency.log.slot());
                     } else {
-                        self.pending_read_count -= 1;
+                        self.late_refusals.remove_pending_read();
                     }
                     self.pending.pop_front();
                 }
                 Poll::Ready(Err(_)) => self.replace_failed_replies(client),
                 Poll::Pending => break,
             }
-        }
-        if self.pending_read_count == 0 && !self.last_executions.is_empty() {
-            self.last_executions.clear();
         }
     }
 
@@ -280,65 +253,33 @@ impl ReplyQueue {
         let old_buffer = std::mem::take(&mut self.buffer);
         let mut copied_length = std::mem::take(&mut self.sent_length);
         self.batch_offset = 0;
-        let mut refusals = BTreeMap::new();
-        // After a retryable error, redis-rs would repeat the write before it, which may take effect.
-        let repeats_pipelines = client.details.lock().get_library() == "redis-rs";
-        let mut written_slot = None;
+        let (mut pass, profile) = (FailurePass::default(), client.get_profile());
         for reply in std::mem::take(&mut self.pending) {
-            let PendingReply { range, dependency, .. } = &reply;
+            let PendingReply { ref range, ref dependency, sequence_number, .. } = reply;
             self.buffer.extend_from_slice(&old_buffer[copied_length..range.start]);
             copied_length = range.end;
             let (offset, slot) = (self.buffer.len(), dependency.log.slot());
-            let follows_write = written_slot == Some(slot);
-            written_slot = (follows_write || dependency.is_write).then_some(slot);
-            let error = match (refusals.get(&slot), dependency.poll_commit(&client.waker)) {
-                (Some(refusal), _) => CommandError::clone(refusal),
-                (None, Poll::Ready(Err(error))) => self.describe_failure(&reply, error),
-                (None, _) => {
+            let failure = match dependency.poll_commit(&client.waker) {
+                Poll::Ready(Err(error)) => {
+                    Some(dependency.describe_failure(self.worker.node, error))
+                }
+                _ => None,
+            };
+            let request = PendingRequest { slot, is_write: dependency.is_write, sequence_number };
+            match self.late_refusals.find_replacement(&mut pass, profile, request, failure) {
+                Some(_) if range.is_empty() => {}
+                Some(error) => {
+                    error.write_to(&mut self.get_writer(Protocol::Resp2));
+                    self.worker.statistics.record_error(&self.buffer[offset..]);
+                }
+                None => {
                     self.buffer.extend_from_slice(&old_buffer[range.clone()]);
                     let range = offset..self.buffer.len();
                     self.pending.push_back(PendingReply { range, batch_offset: offset, ..reply });
-                    continue;
                 }
-            };
-            self.has_unknown_outcome |= dependency.is_write;
-            self.pending_read_count -= usize::from(!dependency.is_write);
-            if !range.is_empty() {
-                let writer = &mut self.get_writer(Protocol::Resp2);
-                if repeats_pipelines && follows_write && error.is_retryable() {
-                    writer.write_error(PARTIAL_PIPELINE_ERROR);
-                } else {
-                    error.write_to(writer);
-                }
-                self.worker.statistics.record_error(&self.buffer[offset..]);
-            }
-            if error.is_retryable() {
-                refusals.insert(slot, error);
             }
         }
         self.buffer.extend_from_slice(&old_buffer[copied_length..]);
-        self.late_refusals.append(&mut refusals);
-    }
-
-    /// The error is retryable only if every later command on the slot can still be refused.
-    fn describe_failure(&self, reply: &PendingReply, error: CommitError) -> CommandError {
-        let error = reply.dependency.describe_failure(self.worker.node, error);
-        let slot = reply.dependency.log.slot();
-        let has_later_execution = [SlotScope::One(slot), SlotScope::All].iter().any(|scope| {
-            self.running_scope == Some(*scope)
-                || self
-                    .last_executions
-                    .get(scope)
-                    .is_some_and(|&number| number > reply.sequence_number)
-        });
-        if !error.is_retryable() || !has_later_execution {
-            return error;
-        }
-        let message = format!(
-            "The command changed nothing, but its result depends on an unconfirmed write to slot \
-             {slot}, and later commands of its pipeline may take effect"
-        );
-        CommandError::UnknownOutcome(message.into())
     }
 
     /// The bytes that may be sent now.

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use tercet_commands::{CommandError, CommandResult, Handler, resolve_command};
 use tercet_log::{Slot, Time};
+use tercet_pipeline::SelfRedirectRetry;
 
 use super::dispatch::reject_request;
 use super::forward::has_only_slots;
@@ -86,8 +87,11 @@ impl Session {
         let error = state.try_make_self_redirect(slot, &input[..length], now)?;
         reject_request(state, &mut self.replies, Some(spec), arguments[0], error);
         let (client, deadline, mut read) = (&state.client, now + REPLACEMENT_DURATION, None);
-        if client.is_ioredis() && !node.self_redirects.may_retry_on_replica(client) {
-            if client.details.lock().reconnects_on_self_redirect() {
+        let profile = client.get_profile();
+        if profile.reorders_self_redirected_read()
+            && !node.self_redirects.may_retry_on_replica(client)
+        {
+            if profile.self_redirect_retry == SelfRedirectRetry::OnNewConnection {
                 let request = &input[..length];
                 read = Some(node.self_redirects.add_pending_read(client, slot, request, deadline));
             } else {
@@ -120,11 +124,11 @@ impl SessionState {
 
     /// Call after a self-redirect. Returns whether the client may now replace the connection.
     fn expect_replacement(&mut self, read: Option<Arc<RedirectedRead>>) -> bool {
-        let is_ioredis = self.client.is_ioredis();
+        let may_replace = self.client.get_profile().reorders_self_redirected_read();
         let deadline = read_time() + REPLACEMENT_DURATION;
-        self.replacement = is_ioredis
+        self.replacement = may_replace
             .then(|| Box::new(Replacement { deadline, read, redirected_watch: Vec::new() }));
-        is_ioredis
+        may_replace
     }
 
     /// For a request that was not forwarded before `slot` returned. After TRYAGAIN, ioredis would send

@@ -12,7 +12,7 @@ use tercet_resp::{Protocol, ReplyWriter};
 use super::forward::Forwarding;
 use super::lost_watch::WatchHistory;
 use super::memory_account::MemoryAccount;
-use super::partial_pipeline::PARTIAL_PIPELINE_ERROR;
+use super::partial_pipeline::make_partial_pipeline_error;
 use super::redirect_loop::RepeatedRedirects;
 use super::refusals::{Refusals, SlotScope};
 use super::reroute::Reroute;
@@ -95,10 +95,6 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub(super) repeated_redirects: RepeatedRedirects,
     /// A write got UNKNOWNOUTCOME since the last WAIT.
     pub has_unknown_outcome: bool,
-    /// The client library is presumably fred.
-    pub is_fred: bool,
-    /// If it has no name, the client library is presumably redis-rb 4.
-    pub(super) is_redis_rb: bool,
     /// The slot of the latest requests, if one of them has written and more input was waiting.
     pub(super) written_slot: Option<Slot>,
 }
@@ -151,8 +147,6 @@ impl SessionState {
             unrepeated_read: None,
             repeated_redirects: RepeatedRedirects::default(),
             has_unknown_outcome: false,
-            is_fred: false,
-            is_redis_rb: false,
             written_slot: None,
         };
         state.reset_user();
@@ -351,7 +345,7 @@ impl SessionState {
             _ if error.is_retryable()
                 && self.would_repeat_write(matches!(error, CommandError::Moved { .. })) =>
             {
-                reply.write_error(PARTIAL_PIPELINE_ERROR)
+                make_partial_pipeline_error().write_to(reply)
             }
             // ioredis repeats a pipeline only if all its errors have the same text.
             _ if self.needs_cluster_down(error) => {
@@ -372,8 +366,10 @@ impl SessionState {
     /// after it has loaded a newer map, and then each command to a random node.
     fn needs_cluster_down(&self, error: &CommandError) -> bool {
         match error {
-            CommandError::ClusterDown { .. } => self.client.is_ioredis(),
-            CommandError::Moved { host, port, .. } if self.client.is_ioredis() => {
+            CommandError::ClusterDown { .. } => self.client.get_profile().scatters_retries,
+            CommandError::Moved { host, port, .. }
+                if self.client.get_profile().scatters_retries =>
+            {
                 let topology = self.node.get_routing_topology();
                 let nodes = topology.compute_nodes.values();
                 let targets = nodes.filter(|node| split_address(&node.address) == (&**host, *port));

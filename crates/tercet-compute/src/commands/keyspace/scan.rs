@@ -224,7 +224,7 @@ impl ServerContext<'_> {
     /// replies. Only a later call can list the slots that this node has taken over by then.
     fn needs_second_call(&self) -> bool {
         self.origin == Origin::Client
-            && matches!(self.session.client.details.lock().get_library(), "redis-py" | "valkey-py")
+            && self.session.client.get_profile().drops_failed_node_in_scan
             && self.node.has_peer_with_slots()
     }
 

@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use tercet_commands::{CommandSpec, Handler, ServerCommand};
 
-use crate::clients::ClientDetails;
-
 /// Covers the delay of a notification, and the client's reaction to it.
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// ioredis gets no MOVED until the pipelines that it queued during a handoff have been sent, and the
@@ -16,7 +14,7 @@ const WATCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A forwarded request teaches the client nothing, so each policy leaves it a way to the new map.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Policy {
+pub enum Policy {
     /// Pipelines that use several slots. ioredis sends one again only if all its errors are equal.
     /// Its busy connections look the same, so one request per second is still redirected.
     MultiSlotPipelines,
@@ -41,24 +39,8 @@ pub(crate) enum Policy {
 impl Policy {
     /// For a library that sends the whole of a partly redirected pipeline again.
     pub const WHOLE_PIPELINES: Self = Self::Temporary(SETTLING_DURATION);
-
-    /// Returns `None` for a library that follows MOVED in every use, or is unknown.
-    pub fn from_client(details: &ClientDetails) -> Option<Self> {
-        match details.get_library() {
-            "ioredis" => Some(Self::MultiSlotPipelines),
-            "node-redis" if details.accepts_maintenance_pushes => {
-                Some(Self::Temporary(NOTIFICATION_TIMEOUT))
-            }
-            "redis-rs" => Some(Self::WHOLE_PIPELINES),
-            _ if details.is_node_redis_4() => Some(Self::WHOLE_PIPELINES),
-            "jedis" => Some(Self::Pipelines),
-            "SE.Redis" => Some(Self::Transactions),
-            "Lettuce" if details.library_version.starts_with("6.") => {
-                Some(Self::AllWithSelfRedirects)
-            }
-            _ => None,
-        }
-    }
+    /// For a library that reloads its map on SMIGRATED.
+    pub const UNTIL_NOTIFIED: Self = Self::Temporary(NOTIFICATION_TIMEOUT);
 
     pub fn covers_command(self, spec: &CommandSpec) -> bool {
         match self {
@@ -68,11 +50,6 @@ impl Policy {
             }
             _ => true,
         }
-    }
-
-    /// Whether the library cannot repeat only the redirected part of a pipeline.
-    pub fn repeats_whole_pipelines(details: &ClientDetails) -> bool {
-        matches!(details.get_library(), "ioredis" | "redis-rs")
     }
 
     /// The policy for a slot that this node last served `absence` ago.

@@ -1,0 +1,41 @@
+//! Recognizes the libraries that send no name by their first commands.
+
+use tercet_commands::{CommandSpec, Handler, ServerCommand};
+
+/// What a connection's commands reveal about its library.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Fingerprint {
+    #[default]
+    Unknown,
+    /// No handshake, and command names in lower case. A library that starts with INFO is excluded.
+    LowerCaseCommands,
+    /// A handshake with CLIENT ID and then INFO SERVER.
+    ClientIdThenServerInfo,
+}
+
+impl Fingerprint {
+    /// Call for a connection's first command, and for each INFO. `previous` is the command before it.
+    pub fn add_command(
+        self,
+        previous: Option<&CommandSpec>,
+        spec: &CommandSpec,
+        arguments: &[&[u8]],
+    ) -> Self {
+        use ServerCommand::{ClientId, Hello, Info};
+        match (previous.map(|spec| spec.handler), arguments) {
+            (None, [name, ..])
+                if name.iter().all(u8::is_ascii_lowercase)
+                    && !matches!(spec.handler, Handler::Server(Hello | Info)) =>
+            {
+                Self::LowerCaseCommands
+            }
+            (Some(Handler::Server(ClientId)), [_, section])
+                if section.eq_ignore_ascii_case(b"server") =>
+            {
+                Self::ClientIdThenServerInfo
+            }
+            (Some(Handler::Server(_)), _) if self == Self::LowerCaseCommands => Self::Unknown,
+            _ => self,
+        }
+    }
+}

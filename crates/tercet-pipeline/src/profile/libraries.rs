@@ -1,0 +1,215 @@
+//! The table from a library's name and version to its profile.
+
+use std::time::Duration;
+
+use super::{
+    Callers, ClientProfile, Fingerprint, MovePolicy, PipelineRetry, SelfRedirectRetry,
+    ShardSubscriber, UnconfirmedError,
+};
+use crate::Policy;
+
+/// StackExchange.Redis subscribes to this channel, and reloads the map on any message.
+pub const STACK_EXCHANGE_CHANNEL: &[u8] = b"__Booksleeve_MasterChanged";
+
+/// A client that sends nothing for this long after a request is taken to await each reply.
+const IDLE_TIME: Duration = Duration::from_millis(800);
+
+/// What a connection has revealed about its library.
+#[derive(Default)]
+pub struct ClientIdentity {
+    /// A wrapper may add a suffix, as in `ioredis(bullmq)`.
+    pub library_name: String,
+    pub library_version: String,
+    /// The setting of CLIENT MAINT_NOTIFICATIONS.
+    pub accepts_maintenance_pushes: bool,
+    pub fingerprint: Fingerprint,
+}
+
+impl ClientIdentity {
+    pub fn find_profile(&self) -> &'static ClientProfile {
+        let name = self.library_name.split('(').next().unwrap_or_default();
+        let major_version = self.library_version.split('.').next().unwrap_or_default();
+        match (name, major_version) {
+            ("", _) => match self.fingerprint {
+                Fingerprint::Unknown => &UNNAMED,
+                Fingerprint::LowerCaseCommands => &REDIS_RB_4,
+                Fingerprint::ClientIdThenServerInfo => &FRED,
+            },
+            ("go-redis", _) => &GO_REDIS,
+            ("ioredis", "5") => &IOREDIS_5,
+            ("ioredis", _) => &IOREDIS,
+            ("jedis", _) if self.accepts_maintenance_pushes => &JEDIS_WITH_PUSHES,
+            ("jedis", _) => &JEDIS,
+            ("Lettuce", "6") => &LETTUCE_6,
+            ("Lettuce", _) => &LETTUCE,
+            ("node-redis", _) if self.accepts_maintenance_pushes => &NODE_REDIS_WITH_PUSHES,
+            // node-redis 4 sends the version of its package `@redis/client`.
+            ("node-redis", "1") => &NODE_REDIS_4,
+            ("node-redis", _) => &NODE_REDIS,
+            ("redis-py", "5" | "6") => &REDIS_PY_6,
+            ("redis-py", _) => &REDIS_PY,
+            ("redis-rs", _) => &REDIS_RS,
+            ("SE.Redis", _) => &STACK_EXCHANGE,
+            ("valkey-py", _) => &VALKEY_PY,
+            _ if name.starts_with("Glide") => &GLIDE,
+            _ => &UNKNOWN,
+        }
+    }
+}
+
+/// The behaviour that the Redis Cluster specification expects. Each row lists its differences.
+const CONFORMING: ClientProfile = ClientProfile {
+    pipeline_retry: PipelineRetry::RefusedRequests,
+    forwarding: None,
+    self_redirect_retry: SelfRedirectRetry::Unsupported,
+    callers: Callers::Several,
+    unconfirmed_error: UnconfirmedError::ClusterDown,
+    move_policy: MovePolicy::Unsubscribe,
+    shard_subscriber: ShardSubscriber::Owner,
+    scatters_retries: false,
+    stays_after_cluster_down: false,
+    asks_same_node_for_map: false,
+    fails_requests_on_map_reload: false,
+    reorders_on_first_redirect: false,
+    half_closes_on_slot_loss: false,
+    routes_watch_separately: false,
+    repeats_queued_commands_singly: false,
+    reads_push_inside_pipeline: false,
+    moves_channels_on_map_reload: false,
+    drops_failed_node_in_scan: false,
+    may_loop_on_redirects: false,
+    may_inspect_listed_keys: false,
+};
+
+/// A library whose name is not in the table. It gets no reply or push that Redis would not send, and
+/// its connection is assumed to be shared.
+const UNKNOWN: ClientProfile = CONFORMING;
+
+/// redis-cli, phpredis and early versions of ioredis 5, among others.
+const UNNAMED: ClientProfile = ClientProfile {
+    callers: Callers::PresumablyOne,
+    unconfirmed_error: UnconfirmedError::ClusterDownIfIdle(IDLE_TIME),
+    may_loop_on_redirects: true,
+    may_inspect_listed_keys: true,
+    ..CONFORMING
+};
+
+const FRED: ClientProfile = ClientProfile {
+    unconfirmed_error: UnconfirmedError::Never,
+    reorders_on_first_redirect: true,
+    may_inspect_listed_keys: false,
+    ..UNNAMED
+};
+
+const GLIDE: ClientProfile = ClientProfile {
+    // Its requests time out after 250 ms.
+    unconfirmed_error: UnconfirmedError::RedirectIfIdle(Duration::from_millis(100)),
+    move_policy: MovePolicy::KeepUntilDrain,
+    stays_after_cluster_down: true,
+    routes_watch_separately: true,
+    ..CONFORMING
+};
+
+const GO_REDIS: ClientProfile = ClientProfile {
+    // It asks for maintenance pushes, but by default does not act on them.
+    self_redirect_retry: SelfRedirectRetry::InOrder,
+    callers: Callers::One,
+    move_policy: MovePolicy::Keep,
+    shard_subscriber: ShardSubscriber::AnyNode,
+    repeats_queued_commands_singly: true,
+    ..CONFORMING
+};
+
+const IOREDIS: ClientProfile = ClientProfile {
+    pipeline_retry: PipelineRetry::WholeIfErrorsAreEqual,
+    forwarding: Some(Policy::MultiSlotPipelines),
+    self_redirect_retry: SelfRedirectRetry::OnNewConnection,
+    unconfirmed_error: UnconfirmedError::Never,
+    scatters_retries: true,
+    half_closes_on_slot_loss: true,
+    routes_watch_separately: true,
+    ..CONFORMING
+};
+
+const IOREDIS_5: ClientProfile = ClientProfile {
+    self_redirect_retry: SelfRedirectRetry::OnSameConnection,
+    // It can also take `sunsubscribe` for a reply, and throw an uncaught exception.
+    move_policy: MovePolicy::CloseConnection,
+    ..IOREDIS
+};
+
+const JEDIS: ClientProfile = ClientProfile {
+    forwarding: Some(Policy::Pipelines),
+    callers: Callers::One,
+    move_policy: MovePolicy::Keep,
+    shard_subscriber: ShardSubscriber::AnyNode,
+    ..CONFORMING
+};
+
+const JEDIS_WITH_PUSHES: ClientProfile =
+    ClientProfile { move_policy: MovePolicy::KeepUntilDrain, ..JEDIS };
+
+const LETTUCE: ClientProfile = ClientProfile {
+    move_policy: MovePolicy::Keep,
+    shard_subscriber: ShardSubscriber::AnyNode,
+    ..CONFORMING
+};
+
+const LETTUCE_6: ClientProfile =
+    ClientProfile { forwarding: Some(Policy::AllWithSelfRedirects), ..LETTUCE };
+
+const NODE_REDIS: ClientProfile = ClientProfile {
+    stays_after_cluster_down: true,
+    asks_same_node_for_map: true,
+    fails_requests_on_map_reload: true,
+    ..CONFORMING
+};
+
+const NODE_REDIS_4: ClientProfile = ClientProfile {
+    pipeline_retry: PipelineRetry::WholeAfterRedirect,
+    forwarding: Some(Policy::WHOLE_PIPELINES),
+    ..NODE_REDIS
+};
+
+const NODE_REDIS_WITH_PUSHES: ClientProfile = ClientProfile {
+    forwarding: Some(Policy::UNTIL_NOTIFIED),
+    // SMIGRATED moves them. `sunsubscribe` makes it destroy the commands in flight to a drained node.
+    move_policy: MovePolicy::Keep,
+    ..NODE_REDIS
+};
+
+const REDIS_PY: ClientProfile = ClientProfile {
+    shard_subscriber: ShardSubscriber::OwnerOrLeavingNode,
+    reads_push_inside_pipeline: true,
+    moves_channels_on_map_reload: true,
+    ..VALKEY_PY
+};
+
+const REDIS_PY_6: ClientProfile =
+    ClientProfile { shard_subscriber: ShardSubscriber::AnyNode, ..REDIS_PY };
+
+/// It repeats a whole pipeline after MOVED, but libraries that retry correctly look the same. So it is
+/// forwarded, and gets no error in place of a redirect.
+const REDIS_RB_4: ClientProfile =
+    ClientProfile { forwarding: Some(Policy::WHOLE_PIPELINES), ..UNNAMED };
+
+/// It follows a self-redirect, but stops all its requests if it then asks a silent node for the map.
+const REDIS_RS: ClientProfile = ClientProfile {
+    pipeline_retry: PipelineRetry::WholeAfterAnyRefusal,
+    forwarding: Some(Policy::WHOLE_PIPELINES),
+    unconfirmed_error: UnconfirmedError::RedirectIfIdle(IDLE_TIME),
+    move_policy: MovePolicy::CloseIfOnlySubscribing,
+    ..CONFORMING
+};
+
+const STACK_EXCHANGE: ClientProfile =
+    ClientProfile { forwarding: Some(Policy::Transactions), ..CONFORMING };
+
+const VALKEY_PY: ClientProfile = ClientProfile {
+    callers: Callers::One,
+    move_policy: MovePolicy::Keep,
+    shard_subscriber: ShardSubscriber::AnyNode,
+    stays_after_cluster_down: true,
+    drops_failed_node_in_scan: true,
+    ..CONFORMING
+};

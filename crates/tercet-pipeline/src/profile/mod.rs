@@ -1,0 +1,147 @@
+//! What a client library does, as named behaviours. Only [`libraries`] knows the libraries' names.
+
+mod fingerprint;
+mod libraries;
+
+use std::time::Duration;
+
+pub use self::fingerprint::Fingerprint;
+pub use self::libraries::{ClientIdentity, STACK_EXCHANGE_CHANNEL};
+use crate::Policy;
+
+/// What the library sends again after a part of a pipeline was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PipelineRetry {
+    /// At most the refused requests.
+    RefusedRequests,
+    /// The whole pipeline, after MOVED.
+    WholeAfterRedirect,
+    /// The whole pipeline, which has one slot, after any retryable error.
+    WholeAfterAnyRefusal,
+    /// The whole pipeline, if all its errors have the same text and none of its writes has executed.
+    /// A pipeline may use any slots of one node.
+    WholeIfErrorsAreEqual,
+}
+
+/// How the library repeats a read whose MOVED names the same node. It then reloads its slot map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SelfRedirectRetry {
+    /// It gets no such redirect after a takeover.
+    Unsupported,
+    /// Before its caller's next request.
+    InOrder,
+    /// On the same connection, behind the requests that it has sent meanwhile.
+    OnSameConnection,
+    /// On a connection that replaces the redirected one.
+    OnNewConnection,
+}
+
+/// Whose requests one connection carries at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Callers {
+    One,
+    PresumablyOne,
+    Several,
+}
+
+/// The retryable error for a command without keys, if the node cannot confirm its users and functions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UnconfirmedError {
+    /// None. The library leaves a node that has closed its connections.
+    Never,
+    ClusterDown,
+    /// CLUSTERDOWN, once no request has followed for this long. The retry would follow such a request.
+    ClusterDownIfIdle(Duration),
+    /// The same, but MOVED if any node can execute the command.
+    RedirectIfIdle(Duration),
+}
+
+/// What becomes of the library's shard subscriptions when their slot leaves a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MovePolicy {
+    /// Send `sunsubscribe`, as Redis does.
+    Unsubscribe,
+    /// The library ignores `sunsubscribe`, and subscribes again when its connection closes. It does
+    /// so after a reload of its map too, without unsubscribing, so a feed would cause duplicates.
+    CloseConnection,
+    /// Close a connection that carries no commands. On another, their MOVED renews the subscriptions.
+    CloseIfOnlySubscribing,
+    /// Keep the subscription, on a feed, until the node is drained. The library follows
+    /// `sunsubscribe`, but only after a delay.
+    KeepUntilDrain,
+    /// The library ignores `sunsubscribe`.
+    Keep,
+}
+
+/// Which nodes accept the library's SSUBSCRIBE for a slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ShardSubscriber {
+    Owner,
+    /// After a reconnection it subscribes by its old map, or names channels of several slots.
+    AnyNode,
+    /// It also subscribes on the owner, and can forget the subscription on a node that stays.
+    OwnerOrLeavingNode,
+}
+
+/// The behaviours of a client library, as far as they decide a reply.
+#[derive(Debug, PartialEq, Eq)]
+pub struct ClientProfile {
+    pub pipeline_retry: PipelineRetry,
+    /// `None` if the library follows MOVED in every use.
+    pub forwarding: Option<Policy>,
+    pub self_redirect_retry: SelfRedirectRetry,
+    pub callers: Callers,
+    pub unconfirmed_error: UnconfirmedError,
+    pub move_policy: MovePolicy,
+    pub shard_subscriber: ShardSubscriber,
+    /// After TRYAGAIN, or a MOVED that names a failed node, it sends each request to a random node.
+    pub scatters_retries: bool,
+    /// After CLUSTERDOWN it asks no other node for the map, and would stay in a partitioned zone.
+    pub stays_after_cluster_down: bool,
+    /// After MOVED it asks the same node for the map, and others only if that fails.
+    pub asks_same_node_for_map: bool,
+    /// When it reloads its map after MOVED, it fails its requests in flight to a node without slots.
+    pub fails_requests_on_map_reload: bool,
+    /// On its first MOVED it drops a node without slots, and repeats its unanswered requests first.
+    pub reorders_on_first_redirect: bool,
+    /// It half-closes its connection to a node without slots, and still expects the redirects.
+    pub half_closes_on_slot_loss: bool,
+    /// It routes WATCH and MULTI separately, so after a change of owner it sends the latter alone.
+    pub routes_watch_separately: bool,
+    /// It repeats only the refused commands of a transaction, unless EXEC is refused.
+    pub repeats_queued_commands_singly: bool,
+    /// It reads a push after it has routed a pipeline's first request. The later ones would follow
+    /// the new map, and overtake that one's redirect.
+    pub reads_push_inside_pipeline: bool,
+    /// It moves its shard channels only when it reloads its map.
+    pub moves_channels_on_map_reload: bool,
+    /// It drops a node that fails during its first round of SCAN calls, and keeps the others' replies.
+    pub drops_failed_node_in_scan: bool,
+    /// It may never reopen a failed connection, and ask another node for that one's slots without end.
+    pub may_loop_on_redirects: bool,
+    /// It may be a tool that reads the keys that SCAN has listed, and exits on MOVED.
+    pub may_inspect_listed_keys: bool,
+}
+
+impl ClientProfile {
+    /// Whether the library cannot repeat only the refused part of a pipeline, whatever the error.
+    pub fn repeats_whole_pipelines(&self) -> bool {
+        use PipelineRetry::*;
+        matches!(self.pipeline_retry, WholeAfterAnyRefusal | WholeIfErrorsAreEqual)
+    }
+
+    /// Whether a retryable error makes the library repeat the executed writes of the same pipeline.
+    pub fn repeats_executed_writes(&self, is_redirect: bool) -> bool {
+        match self.pipeline_retry {
+            PipelineRetry::WholeAfterAnyRefusal => true,
+            PipelineRetry::WholeAfterRedirect => is_redirect,
+            PipelineRetry::RefusedRequests | PipelineRetry::WholeIfErrorsAreEqual => false,
+        }
+    }
+
+    /// Whether the retry of a self-redirected read can follow its caller's later requests.
+    pub fn reorders_self_redirected_read(&self) -> bool {
+        use SelfRedirectRetry::*;
+        matches!(self.self_redirect_retry, OnSameConnection | OnNewConnection)
+    }
+}
