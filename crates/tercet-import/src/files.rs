@@ -1,5 +1,6 @@
 //! Import of RDB files.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
@@ -10,14 +11,18 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tercet_loader::ClusterClient;
+use parking_lot::Mutex;
+use tercet_loader::{ClusterClient, quote_bytes};
 
+use crate::key_hashes::{KeyHashes, hash_key};
 use crate::session::{Session, run_with_progress};
 use crate::source::snapshot::{check_snapshot, import_snapshot};
-use crate::{ImportArgs, print_line};
+use crate::{ImportArgs, Libraries, print_line};
 
 pub const MAX_CONCURRENT_FILES: usize = 8;
 const READ_BUFFER_BYTES: usize = 256 << 10;
+/// Far more than the number of 64-bit hashes that can collide by chance.
+const MAX_COMPARED_HASHES: usize = 1024;
 
 pub type FileInput = BufReader<Box<dyn Read>>;
 
@@ -58,26 +63,75 @@ pub async fn read_files(
     stream::iter(paths).map(Ok).try_for_each_concurrent(thread_count, &read_path).await
 }
 
+/// Checks the files, and calls `handle_key` for each key that expires after `expiry_time_ms`.
+async fn check_keys(
+    paths: &[PathBuf],
+    expiry_time_ms: u64,
+    handle_key: impl Fn(&[u8]) -> Result<()> + Clone + Send + 'static,
+) -> Result<Libraries> {
+    let libraries = Arc::new(Mutex::default());
+    let reader_libraries = libraries.clone();
+    let check_file = move |input: &mut FileInput| {
+        check_snapshot(input, None, &reader_libraries, |key| match key.deadline_ms {
+            Some(deadline_ms) if deadline_ms <= expiry_time_ms => Ok(()),
+            _ => handle_key(&key.name),
+        })
+    };
+    read_files(paths, MAX_CONCURRENT_FILES, check_file).await?;
+    Ok(std::mem::take(&mut libraries.lock()))
+}
+
+/// Finds whatever would end the import of the files, and returns their function libraries.
+async fn check_files(args: &ImportArgs, client: &ClusterClient) -> Result<Libraries> {
+    let expiry_time_ms = client.read_time_ms().await?;
+    if args.overwrite {
+        return check_keys(&args.rdb, expiry_time_ms, |_| Ok(())).await;
+    }
+    // A pipe can be read only once.
+    let paths = Vec::from_iter(args.rdb.iter().filter(|path| path.is_file()).cloned());
+    let hashes = Arc::new(KeyHashes::default());
+    let reader_hashes = hashes.clone();
+    let add_key = move |key: &[u8]| {
+        reader_hashes.add_key(key);
+        Ok(())
+    };
+    let libraries = check_keys(&paths, expiry_time_ms, add_key).await?;
+    let repeated_hashes = Arc::new(hashes.take_repeated_hashes(MAX_COMPARED_HASHES));
+    if !repeated_hashes.is_empty() {
+        // Different keys can have the same hash, and the error needs a name.
+        let keys = Arc::new(Mutex::new(HashSet::new()));
+        let compare_key = move |key: &[u8]| {
+            ensure!(
+                !repeated_hashes.contains(&hash_key(key)) || keys.lock().insert(key.to_vec()),
+                "key {} is in the input twice; with --overwrite, the later one is kept",
+                quote_bytes(key)
+            );
+            Ok(())
+        };
+        check_keys(&paths, expiry_time_ms, compare_key).await?;
+    }
+    Ok(libraries)
+}
+
 pub async fn import_files(args: &ImportArgs, client: ClusterClient) -> Result<()> {
     let start = Instant::now();
-    // The checksum is at the end of a file, and any key can be of a type that Tercet lacks.
-    let libraries = Arc::default();
-    let check_file =
-        move |input: &mut FileInput| check_snapshot(input, None, Arc::as_ref(&libraries));
-    // A pipe can be read only once.
-    let paths: Vec<_> =
-        args.rdb.iter().filter(|path| args.overwrite || path.is_file()).cloned().collect();
-    read_files(&paths, MAX_CONCURRENT_FILES, check_file).await.context("nothing was written")?;
+    let checked_libraries = check_files(args, &client).await.context("nothing was written")?;
     let total_bytes = args.rdb.iter().flat_map(std::fs::metadata).map(|file| file.len()).sum();
     let session = Session::start(args, client, None).await?;
     let (sink, reader_sink) = (session.sink.clone(), session.sink.clone());
     let import = async {
+        // Only the cluster can tell whether it accepts a library.
+        let library_count =
+            checked_libraries.load_into(&sink.client).await.context("no key was written")?;
         let thread_count = if args.overwrite { 1 } else { MAX_CONCURRENT_FILES };
         let import_file =
             move |input: &mut FileInput| import_snapshot(input, None, &reader_sink).map(drop);
         read_files(&args.rdb, thread_count, import_file).await?;
         sink.queue.wait_until_empty().await;
         let libraries = sink.libraries.lock().clone();
+        if libraries == checked_libraries {
+            return Ok(library_count);
+        }
         libraries.load_into(&sink.client).await
     };
     let format_progress = async || {

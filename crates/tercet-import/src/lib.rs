@@ -9,6 +9,7 @@ mod arguments;
 mod expiring_hashes;
 mod files;
 mod follow;
+mod key_hashes;
 mod libraries;
 mod lsn_file;
 mod preflight;

@@ -25,7 +25,7 @@ pub async fn check_shard(shard: &Shard) -> Result<()> {
             snapshot_count += 1;
             match upstream
                 .read_new_snapshot(move |data| {
-                    check_snapshot(data, Some(&slots), &Default::default())
+                    check_snapshot(data, Some(&slots), &Default::default(), |_| Ok(()))
                 })
                 .await
             {

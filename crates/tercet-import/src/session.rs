@@ -29,6 +29,7 @@ pub struct Sink {
     pub expiry_time_ms: u64,
     pub key_count: AtomicU64,
     pub expired_key_count: AtomicU64,
+    pub empty_key_count: AtomicU64,
     pub snapshot_bytes: AtomicU64,
 }
 
@@ -79,6 +80,7 @@ impl Session {
             expiry_time_ms,
             key_count: AtomicU64::new(0),
             expired_key_count: AtomicU64::new(0),
+            empty_key_count: AtomicU64::new(0),
             snapshot_bytes: AtomicU64::new(0),
         });
         Ok(Self { sink, loader })
@@ -97,6 +99,12 @@ impl Session {
         let expired_key_count = self.sink.expired_key_count.load(Relaxed);
         if expired_key_count > 0 {
             print_line(format_args!("{expired_key_count} keys had expired and were not written."));
+        }
+        let empty_key_count = self.sink.empty_key_count.load(Relaxed);
+        if empty_key_count > 0 {
+            print_line(format_args!(
+                "{empty_key_count} keys had no elements and were not written."
+            ));
         }
         let lost_reply_count = self.loader.count_lost_replies();
         if lost_reply_count > 0 {

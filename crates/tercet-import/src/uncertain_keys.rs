@@ -155,7 +155,8 @@ pub async fn fetch_versions(shard: &Shard, keys: &mut Vec<Vec<u8>>) -> Result<Ve
             read_snapshot(data, &Mutex::default(), |reader| {
                 match versions.get_mut(&reader.get_key().name) {
                     Some(version) => {
-                        *version = Some((reader.read_value()?, reader.get_key().deadline_ms))
+                        let deadline_ms = reader.get_key().deadline_ms;
+                        *version = reader.read_nonempty_value()?.map(|value| (value, deadline_ms));
                     }
                     None => while reader.read_value_part(BATCH_BYTES)? {},
                 }

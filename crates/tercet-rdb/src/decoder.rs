@@ -302,7 +302,7 @@ impl<R: Read> Decoder<R> {
 }
 
 fn require_elements<T>(elements: Vec<T>) -> Result<Vec<T>> {
-    if elements.is_empty() { Err(RdbError::Invalid("element count")) } else { Ok(elements) }
+    if elements.is_empty() { Err(RdbError::EmptyCollection) } else { Ok(elements) }
 }
 
 /// Converts each `N` consecutive elements.

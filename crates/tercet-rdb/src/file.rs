@@ -8,7 +8,7 @@ use crate::format::*;
 use crate::packed::parse_number;
 use crate::recording_reader::RecordingReader;
 use crate::template::Templates;
-use crate::{Dialect, RdbError, RdbValue, Result};
+use crate::{Dialect, RdbError, RdbValue, Result, decode_value};
 
 /// Lower bytes are value types.
 const MIN_OPCODE: u8 = NO_EVICTION;
@@ -25,6 +25,9 @@ const DATABASE_SIZE: u8 = 0xfb;
 const DEADLINE_SECONDS: u8 = 0xfd;
 
 const FIRST_VERSION_WITH_CHECKSUM: u16 = 5;
+
+/// Exceeds every encoding of an empty collection, and of an empty node of a list.
+const MAX_EMPTY_CONTAINER_BYTES: usize = 32;
 
 const MODULE_NAME_ALPHABET: &[u8; 64] =
     b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
@@ -87,6 +90,8 @@ pub struct FileReader<R> {
     value_prefix: Vec<u8>,
     remaining_element_count: u64,
     part: Encoder,
+    /// The number of list nodes in `part`.
+    part_node_count: usize,
     decoded_value: Option<RdbValue<'static>>,
 }
 
@@ -109,6 +114,7 @@ impl<R: BufRead> FileReader<R> {
             value_prefix: Vec::new(),
             remaining_element_count: 0,
             part: Encoder::default(),
+            part_node_count: 0,
             decoded_value: None,
         })
     }
@@ -203,6 +209,15 @@ impl<R: BufRead> FileReader<R> {
         }
     }
 
+    /// Like [`Self::read_value`], but returns `None` for a collection without elements. Bugs of old
+    /// servers have left such keys, so later servers skip them.
+    pub fn read_nonempty_value(&mut self) -> Result<Option<RdbValue<'static>>> {
+        match self.read_value() {
+            Err(RdbError::EmptyCollection) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
     /// Reads elements of the current key's value until they exceed `part_bytes`, without decoding
     /// them, for [`Self::get_value_part`]. Returns whether more elements remain.
     ///
@@ -210,7 +225,7 @@ impl<R: BufRead> FileReader<R> {
     pub fn read_value_part(&mut self, part_bytes: usize) -> Result<bool> {
         self.decoder.input.restart_recording();
         self.part.output.clear();
-        self.decoded_value = None;
+        (self.decoded_value, self.part_node_count) = (None, 0);
         if matches!(self.type_byte, HASH_LISTPACK_BY_TEMPLATE_ID | HASH_ARRAY_BY_TEMPLATE_ID) {
             let value = self.read_value()?;
             self.part.write_value(&value, Dialect::Redis.into());
@@ -218,7 +233,7 @@ impl<R: BufRead> FileReader<R> {
         }
         self.part.output.push(self.type_byte);
         match get_layout(self.type_byte) {
-            None => self.decoded_value = Some(self.read_value()?),
+            None => self.decoded_value = self.read_nonempty_value()?,
             Some((fields, [])) => self.record_fields(fields)?,
             Some((prefix_fields, element_fields)) => {
                 if self.remaining_element_count == 0 {
@@ -237,6 +252,9 @@ impl<R: BufRead> FileReader<R> {
                 self.remaining_element_count -= element_count;
                 self.part.output.extend(&self.value_prefix);
                 self.part.write_length(element_count);
+                if matches!(self.type_byte, LIST_OF_ZIPLISTS | LIST_OF_LISTPACKS) {
+                    self.part_node_count = element_count as usize;
+                }
             }
         }
         self.part.output.extend_from_slice(self.decoder.input.get_recording());
@@ -247,6 +265,25 @@ impl<R: BufRead> FileReader<R> {
     /// [`crate::decode_value`] or [`crate::finish_payload`].
     pub fn get_value_part(&self) -> &[u8] {
         &self.part.output
+    }
+
+    /// Whether the last part has no elements. Any part of a list can consist of empty nodes.
+    pub fn is_part_empty(&self) -> bool {
+        let part = self.get_value_part();
+        !self.is_string()
+            && part.len() <= MAX_EMPTY_CONTAINER_BYTES * (1 + self.part_node_count)
+            && matches!(decode_value(part), Err(RdbError::EmptyCollection))
+    }
+
+    /// Fails if [`decode_value`] refuses the last part, unless that is only empty.
+    pub fn check_part(&self) -> Result<()> {
+        if self.decoded_value.is_some() {
+            return Ok(());
+        }
+        match decode_value(self.get_value_part()) {
+            Err(RdbError::EmptyCollection) => Ok(()),
+            result => result.map(drop),
+        }
     }
 
     /// Returns the last part's value if reading it required decoding it, as for a stream.

@@ -42,6 +42,9 @@ pub enum RdbError {
     UnfinishedSlotMigration,
     #[error("RDB data expands beyond its limit")]
     TooLarge,
+    /// The whole value has been read. Redis refuses it in a payload, and skips its key in a file.
+    #[error("RDB data has a collection without elements")]
+    EmptyCollection,
     #[error("RDB data has an invalid {0}")]
     Invalid(&'static str),
 }

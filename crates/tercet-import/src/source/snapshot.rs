@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use tercet_commands::MAX_COLLECTION_KEY_BYTES;
 use tercet_loader::{BATCH_BYTES, ReplacementWriter, Write, is_large_stream, quote_bytes};
-use tercet_rdb::{FileEntry, FileReader, RdbValue};
+use tercet_rdb::{FileEntry, FileReader, KeyHeader, RdbValue};
 use tercet_resp::{Limits, hash_slot};
 
 use super::topology::SlotSet;
@@ -71,21 +71,31 @@ fn read_checked_part(reader: &mut FileReader<impl BufRead>, part_bytes: usize) -
     Ok(has_more)
 }
 
-/// Verifies the structure, the checksum, and that Tercet can store every key.
+/// Verifies the checksum, and that Tercet can decode and store every key. Calls `handle_key` for
+/// each key that has elements.
 pub fn check_snapshot(
     input: impl BufRead,
     slots: Option<&SlotSet>,
     libraries: &Mutex<Libraries>,
+    mut handle_key: impl FnMut(&KeyHeader) -> Result<()>,
 ) -> Result<()> {
     read_snapshot(input, libraries, |reader| {
+        let (mut is_empty, mut has_more) = (true, true);
+        while has_more {
+            has_more = read_checked_part(reader, PART_BYTES)?;
+            reader.check_part()?;
+            is_empty &= reader.is_part_empty();
+        }
+        if is_empty {
+            return Ok(());
+        }
         slots.map_or(Ok(()), |slots| slots.check_contains(hash_slot(&reader.get_key().name)))?;
         let length = reader.get_key().name.len();
         ensure!(
             length <= MAX_COLLECTION_KEY_BYTES || reader.is_string(),
             "its name has {length} bytes, but the limit for its type is {MAX_COLLECTION_KEY_BYTES}"
         );
-        while read_checked_part(reader, PART_BYTES)? {}
-        Ok(())
+        handle_key(reader.get_key())
     })
     .map(drop)
 }
@@ -98,7 +108,6 @@ pub fn import_snapshot(input: impl BufRead, slots: Option<&SlotSet>, sink: &Sink
     let mut reported_offset = 0;
     read_snapshot(input, libraries, |reader| {
         let (slot, deadline_ms) = (hash_slot(&reader.get_key().name), reader.get_key().deadline_ms);
-        slots.map_or(Ok(()), |slots| slots.check_contains(slot))?;
         if slots.is_some() && reader.is_valkey_hash_with_deadlines() {
             sink.uncertain_keys.expiring_hashes.lock().add_key(&reader.get_key().name);
         }
@@ -108,6 +117,12 @@ pub fn import_snapshot(input: impl BufRead, slots: Option<&SlotSet>, sink: &Sink
             let is_first = matches!(write, Write::Create { .. });
             has_more =
                 read_checked_part(reader, if is_first { FIRST_PART_BYTES } else { PART_BYTES })?;
+            sink.snapshot_bytes.fetch_add(reader.get_offset() - reported_offset, Relaxed);
+            reported_offset = reader.get_offset();
+            if reader.is_part_empty() {
+                continue;
+            }
+            slots.map_or(Ok(()), |slots| slots.check_contains(slot))?;
             let key = &reader.get_key().name;
             match find_large_stream(reader) {
                 _ if is_expired => {}
@@ -119,10 +134,13 @@ pub fn import_snapshot(input: impl BufRead, slots: Option<&SlotSet>, sink: &Sink
                 None => sink.queue.push_write(slot, write, key, reader.get_value_part()),
             }
             write = Write::Extend { deadline_ms, is_commutative: !reader.is_list() };
-            sink.snapshot_bytes.fetch_add(reader.get_offset() - reported_offset, Relaxed);
-            reported_offset = reader.get_offset();
         }
-        if is_expired { &sink.expired_key_count } else { &sink.key_count }.fetch_add(1, Relaxed);
+        let count = match write {
+            Write::Create { .. } => &sink.empty_key_count,
+            _ if is_expired => &sink.expired_key_count,
+            _ => &sink.key_count,
+        };
+        count.fetch_add(1, Relaxed);
         Ok(())
     })
 }

@@ -20,9 +20,9 @@ use parking_lot::Mutex;
 use tercet_loader::{ClusterClient, Pipeline, get_hash_tag, is_marker, quote_bytes};
 use tercet_resp::{SLOT_COUNT, Value, hash_slot};
 use tokio::sync::mpsc;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::files::{FileInput, MAX_CONCURRENT_FILES, read_files};
+use crate::key_hashes::{KeyHashes, hash_key};
 use crate::libraries::Libraries;
 use crate::print_line;
 use crate::session::run_with_progress;
@@ -66,8 +66,8 @@ impl Direction {
 struct Verification {
     direction: Direction,
     ttl_tolerance_ms: u64,
-    /// The hashes of the peer's keys, by slot.
-    key_hashes: Vec<Mutex<Vec<u64>>>,
+    /// Those of the peer's keys.
+    key_hashes: KeyHashes,
     /// Those of each file or shard.
     libraries: Mutex<Vec<Libraries>>,
     /// The cluster's Unix time at `start_time`.
@@ -86,7 +86,7 @@ pub async fn verify_peer(
     let verification = Arc::new(Verification {
         direction,
         ttl_tolerance_ms,
-        key_hashes: (0..SLOT_COUNT).map(|_| Mutex::default()).collect(),
+        key_hashes: KeyHashes::default(),
         libraries: Mutex::default(),
         start_time_ms: client.read_time_ms().await?,
         start_time: Instant::now(),
@@ -168,11 +168,12 @@ impl Verification {
         let libraries = Mutex::default();
         read_snapshot(input, &libraries, |reader| {
             let key = reader.get_key().clone();
-            if is_marker(&key.name) {
-                return reader.read_value().map(drop).map_err(Into::into);
-            }
-            self.key_hashes[usize::from(hash_slot(&key.name))].lock().push(xxh3_64(&key.name));
-            batch.push((key.name, Some((reader.read_value()?, key.deadline_ms))));
+            let Some(value) = reader.read_nonempty_value()?.filter(|_| !is_marker(&key.name))
+            else {
+                return Ok(());
+            };
+            self.key_hashes.add_key(&key.name);
+            batch.push((key.name, Some((value, key.deadline_ms))));
             if reader.get_offset() - batch_offset > BATCH_BYTES {
                 batch_offset = reader.get_offset();
                 send_batch(std::mem::take(&mut batch))?;
@@ -231,10 +232,9 @@ impl Verification {
             for (slot, replies) in slots.zip(client.execute_pipelines(&pipelines).await?) {
                 let keys = replies[3].as_array().and_then(|results| results.last()?.as_array());
                 let keys = keys.with_context(|| format!("cannot list slot {slot}: {replies:?}"))?;
-                let mut hashes = std::mem::take(&mut *self.key_hashes[usize::from(slot)].lock());
-                hashes.sort_unstable();
+                let hashes = self.key_hashes.take_sorted_hashes(slot);
                 let is_extra =
-                    |key: &&[u8]| hashes.binary_search(&xxh3_64(key)).is_err() && !is_marker(key);
+                    |key: &&[u8]| hashes.binary_search(&hash_key(key)).is_err() && !is_marker(key);
                 let extra_keys: Vec<_> =
                     keys.iter().filter_map(Value::as_bytes).filter(is_extra).collect();
                 for keys in extra_keys.chunks(EXTRA_KEYS_PER_BATCH) {

@@ -65,7 +65,7 @@ fn errors_name_the_key_or_offset() {
         (b"\xfe\x03\0\x01k\x01v", end, "key \"k\" at offset 9: it is in database 3"),
         (b"\0\x01k\x09v", b"", "key \"k\" at offset 9: RDB data is truncated"),
         (b"\0\x01k\x01v", b"\xff12345678", "at offset 23: RDB checksum"),
-        (b"\x10\x01k\x03bad", end, "key \"k\": ERR Bad data format"),
+        (b"\x10\x01k\x03bad", end, "key \"k\" at offset 9: RDB data has an invalid listpack"),
         (b"\0\x01k\x01v\0\x01k\x01w", end, "key \"k\" is in the input twice"),
     ];
     let mut client = cluster.connect();
@@ -83,6 +83,81 @@ fn errors_name_the_key_or_offset() {
     let overwrite = cluster.build_command(&["import", "--overwrite", "--rdb", &path]);
     assert_fails_with(overwrite, "nothing was written");
     assert_eq!(client.call_until_success(["GET", "k"]), "intact".into());
+}
+
+const END_OF_FILE: &[u8] = b"\xff\0\0\0\0\0\0\0\0";
+const EMPTY_LISTPACK: &[u8] = b"\x07\x07\0\0\0\0\0\xff";
+const EMPTY_ZIPLIST: &[u8] = b"\x0b\x0b\0\0\0\x0a\0\0\0\0\0\xff";
+
+fn write_file(cluster: &Cluster, name: &str, entries: &[&[u8]]) -> String {
+    let path = cluster.directory().join(name);
+    std::fs::write(&path, [b"REDIS0011", &entries.concat()[..], END_OF_FILE].concat()).unwrap();
+    path.display().to_string()
+}
+
+#[test]
+fn skips_the_empty_collections_and_list_nodes_that_valkey_skips() {
+    let cluster = Cluster::start();
+    let mut entries = Vec::new();
+    for (type_bytes, value) in [
+        (&[1, 2, 3, 4, 5, 14, 18][..], &b"\0"[..]),
+        (&[10, 12, 13], EMPTY_ZIPLIST),
+        (&[16, 17, 20], EMPTY_LISTPACK),
+        (&[14], &[b"\x02", EMPTY_ZIPLIST, EMPTY_ZIPLIST].concat()),
+        (&[18], &[b"\x01\x02", EMPTY_LISTPACK].concat()),
+    ] {
+        for &type_byte in type_bytes {
+            entries.push([&[type_byte, 2, b'e', b'a' + entries.len() as u8], value].concat());
+        }
+    }
+    // The list's first and last parts have only empty nodes.
+    let empty_nodes = [b"\x02", EMPTY_LISTPACK].concat().repeat(250_000);
+    let list_header = [&b"\x12\x04list\x80"[..], &500_001_u32.to_be_bytes()].concat();
+    let list = [&list_header[..], &empty_nodes, b"\x01\x01x", &empty_nodes].concat();
+    let (entries, strings) = (entries.concat(), b"\0\x01a\x011\0\x01s\0");
+    let path = write_file(&cluster, "dump.rdb", &[&entries, &list, strings]);
+
+    let output = cluster.run_command(&["import", "--rdb", &path]);
+    assert!(output.contains("15 keys had no elements and were not written."), "{output}");
+    assert!(output.contains("Imported 3 keys"), "{output}");
+    let output = cluster.run_command(&["import", "--verify", "--rdb", &path]);
+    assert!(output.ends_with("Compared 3 keys: 0 differences.\n"), "{output}");
+    let directory = cluster.directory().display().to_string();
+    let server = ReferenceServer::start("valkey-server", &["--dir", &directory]);
+    let (mut client, mut reference) = (cluster.connect(), server.connect());
+    assert_eq!(reference.call(["DBSIZE"]), 3.into());
+    for command in [&["GET", "a"][..], &["GET", "s"], &["LRANGE", "list", "0", "-1"]] {
+        assert_eq!(client.call_until_success(command), reference.call(command));
+    }
+}
+
+#[test]
+fn finds_damage_and_duplicate_keys_before_writing() {
+    let cluster = Cluster::start();
+    let create_key = |index: u32| [&b"\0\x04"[..], &index.to_be_bytes(), b"\x01v"].concat();
+    let intact_keys = Vec::from_iter((0..20_000).flat_map(create_key));
+    let first_path = write_file(&cluster, "first.rdb", &[&intact_keys, b"\0\x01k\x01v"]);
+    let cases: [(&[u8], &str); 7] = [
+        (b"\x0d\x01h\x0c\x0c\0\0\0\x0a\0\0\0\x01\0\0\xff", "invalid ziplist"),
+        (b"\x0b\x01s\x09\x02\0\0\0\x01\0\0\0x", "invalid intset"),
+        (b"\x03\x01z\x01\x01m\xfd", "invalid score"),
+        (b"\0\x01c\xc3\x02\x09\0x", "invalid compressed string"),
+        (b"\x12\x01l\x02\x01\x01x\x07\x01y", "invalid list node type"),
+        (b"\0\x01k\x01w", "key \"k\" is in the input twice"),
+        (b"\xf5\x13#!lua name=library\n", "cannot load function library"),
+    ];
+    let mut client = cluster.connect();
+    for (entry, expected) in cases {
+        let path = write_file(&cluster, "second.rdb", &[entry]);
+        let import = cluster.build_command(&["import", "--rdb", &first_path, &path]);
+        assert_fails_with(import, expected);
+        assert_eq!(client.call_until_success(["GET", "k"]), Value::Null, "{expected}");
+    }
+    // Neither an expired nor an empty key is a second version.
+    let expired_key = b"\xfc\x01\0\0\0\0\0\0\0\0\x01k\x01w";
+    let path = write_file(&cluster, "second.rdb", &[expired_key, b"\x02\x01k\0"]);
+    let output = cluster.run_command(&["import", "--rdb", &first_path, &path]);
+    assert!(output.contains("Imported 20001 keys"), "{output}");
 }
 
 #[test]
