@@ -87,7 +87,15 @@ impl Request {
                 // Redis 7.2 lacks this ID.
                 "xread" => self.has_argument("+"),
                 // Redis 7.2 lacks AGGREGATE COUNT.
-                "zinter" | "zinterstore" | "zunion" | "zunionstore" => self.has_argument("COUNT"),
+                "zunion" | "zunionstore" => self.has_argument("COUNT"),
+                // It also takes the product of 0 and infinity for 0 only in the smallest input.
+                "zinter" | "zinterstore" => {
+                    let parse_weight = |bytes: &Vec<u8>| str::from_utf8(bytes).ok()?.parse().ok();
+                    let weights = self.command.iter().skip_while(|bytes| *bytes != b"WEIGHTS");
+                    self.has_argument("COUNT")
+                        || (weights.filter_map(parse_weight))
+                            .any(|weight: f64| weight == 0.0 || weight.is_infinite())
+                }
                 "hscan" | "sscan" | "zscan" => {
                     self.command[2] != b"0"
                         || !self.has_argument("COUNT")

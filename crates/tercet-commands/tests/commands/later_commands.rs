@@ -58,3 +58,25 @@ fn trimming_by_references_keeps_max_deleted_id() {
         slot.assert_reply("XSETID stream 1-0", "+OK");
     }
 }
+
+#[test]
+fn product_of_zero_and_infinity_is_zero_in_every_input() {
+    let mut slot = TestSlot::new();
+    slot.assert_reply("ZADD five 5 m", "1");
+    for (score, weight) in [("inf", "0"), ("-inf", "0"), ("0", "inf"), ("0", "-inf")] {
+        slot.get_reply(&format!("ZADD other {score} m"));
+        for (aggregate, expected) in [("SUM", 5), ("MIN", 0), ("MAX", 5)] {
+            for inputs in
+                [format!("five other WEIGHTS 1 {weight}"), format!("other five WEIGHTS {weight} 1")]
+            {
+                for name in ["ZINTER", "ZUNION"] {
+                    let operands = format!("2 {inputs} AGGREGATE {aggregate}");
+                    let expected = format!(r#"["m", "{expected}"]"#);
+                    slot.assert_reply(&format!("{name} {operands} WITHSCORES"), &expected);
+                    slot.assert_reply(&format!("{name}STORE result {operands}"), "1");
+                    slot.assert_reply("ZRANGE result 0 -1 WITHSCORES", &expected);
+                }
+            }
+        }
+    }
+}

@@ -40,7 +40,7 @@ impl<'a> Input<'a> {
     }
 
     fn apply_weight(&self, score: f64) -> f64 {
-        if self.ignores_scores { self.weight } else { score * self.weight }
+        if self.ignores_scores { self.weight } else { replace_nan(score * self.weight) }
     }
 
     /// Returns a function from a member to its score, for about `lookup_count` calls.
@@ -98,8 +98,7 @@ fn intersect_inputs<'a>(
         others.iter().map(|input| input.prepare_lookups(smallest.length)).collect();
     smallest.iterate_entries().filter_map(move |(member, score)| {
         let mut scores = lookups.iter().map(|get_score| get_score(member));
-        let total =
-            scores.try_fold(replace_nan(score), |total, score| Some(aggregate(total, score?)));
+        let total = scores.try_fold(score, |total, score| Some(aggregate(total, score?)));
         Some((member, total?))
     })
 }
@@ -109,7 +108,6 @@ fn unite_inputs<'a>(inputs: &mut [Input<'a>], aggregate: Aggregate) -> HashMap<&
     inputs.sort_by_key(|input| input.length);
     let mut totals = HashMap::with_capacity(inputs.last().map_or(0, |input| input.length));
     for (member, score) in inputs.iter().flat_map(Input::iterate_entries) {
-        let score = replace_nan(score);
         totals.entry(member).and_modify(|total| *total = aggregate(*total, score)).or_insert(score);
     }
     totals
