@@ -149,11 +149,19 @@ impl Tracking {
         }
     }
 
+    /// Tells the target of a REDIRECT to drop its cache, which nothing invalidates any more.
     pub fn unregister(&self, id: ClientId) {
-        self.key_trackers.write().remove(&id);
+        let key_tracker = self.key_trackers.write().remove(&id);
         let mut trackers = self.broadcast_trackers.write();
-        trackers.remove(&id);
+        let tracker = trackers.remove(&id).or(key_tracker);
         self.has_broadcast_trackers.store(!trackers.is_empty(), Relaxed);
+        drop(trackers);
+        let is_other_client = |receiver: &Arc<Client>| receiver.id != id && !receiver.is_killed();
+        if let Some(tracker) = tracker
+            && tracker.options.read_recursive().redirect.as_ref().is_some_and(is_other_client)
+        {
+            tracker.push_invalidation(None);
+        }
     }
 
     pub fn get_client_count(&self) -> usize {

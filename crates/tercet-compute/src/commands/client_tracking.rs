@@ -79,6 +79,10 @@ impl ServerContext<'_> {
         if parse_switch(operands[0])? {
             self.start_tracking(options, &modes)?;
         } else {
+            // The application knows of this end, so the target of a REDIRECT gets no message.
+            if let Some((tracker, _)) = &self.session.tracking {
+                tracker.options.write().redirect = None;
+            }
             self.session.stop_tracking();
         }
         self.reply.write_ok();

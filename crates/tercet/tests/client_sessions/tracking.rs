@@ -121,3 +121,26 @@ fn script_delays_no_invalidation_for_another_slot() {
     client.assert_received(">['invalidate', ['price']]");
     writer.assert_replies("SCRIPT KILL", "+OK");
 }
+
+#[test]
+fn redirect_target_drops_its_cache_when_the_tracking_connection_ends() {
+    let cluster = start_single_node();
+    let mut receiver = Client::connect_to_first(&cluster);
+    let id = receiver.call("CLIENT ID");
+    receiver.call("SUBSCRIBE __redis__:invalidate");
+    let start_tracking = |options: &str| {
+        let mut cache = Client::connect_to_first(&cluster);
+        let commands = format!("CLIENT TRACKING ON REDIRECT {id:?} {options}\nGET k");
+        cache.assert_replies(&commands, "+OK | null");
+        cache
+    };
+    for options in ["NOLOOP", "BCAST"] {
+        drop(start_tracking(options));
+        receiver.assert_received("['message', '__redis__:invalidate', null]");
+        start_tracking(options).assert_replies("RESET", "+RESET");
+        receiver.assert_received("['message', '__redis__:invalidate', null]");
+        // The application knows of this end.
+        start_tracking(options).assert_replies("CLIENT TRACKING OFF", "+OK");
+        receiver.assert_replies("PING", "['pong', '']");
+    }
+}
