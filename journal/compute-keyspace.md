@@ -18,7 +18,7 @@ of the first call. A restarted process at first only assumed its preferred slots
 check lost 9 to 17% of the keys when a node gave slots away and then restarted. Listing every slot after a restart would read the whole cluster once for
 each node of a rolling restart. So a node that has owned other slots than its preferred ones stores its history with the controllers ([controller-scale.md](controller-scale.md#slot-histories)).
 
-The cost: for 10 minutes a tool that scans one node and then uses the keys there, such as `redis-cli --bigkeys`, can get `MOVED`.
+The 10 minutes were later [replaced with a bound on the scan's duration](slow-scan.md). The cost: for that time a tool that scans one node and then uses the keys there, such as `redis-cli --bigkeys`, can get `MOVED`.
 
 **A wrong guess.** The first version read at the greater commit LSN of two replicas. The test found a key that had just been deleted: a replica
 learns of a commit later than the client does. It now reads at the greater *durable* LSN of two, which covers every acknowledged write.

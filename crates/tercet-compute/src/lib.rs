@@ -44,6 +44,7 @@ mod replica_endpoint;
 pub mod replication;
 pub mod residency;
 mod running_scripts;
+mod scan_durations;
 mod script_memory;
 mod script_sharing;
 mod script_store;

@@ -54,6 +54,7 @@ pub(crate) fn spawn_tasks(
     spawn_local(node.answer_stored_requests());
     let (node_id, incarnation) = (node.ownership.node_id, node.ownership.incarnation);
     spawn_local(node.slot_history.run_persistence(&node.controller, node_id, incarnation));
+    spawn_local(node.scan_durations.run_reports(&node.controller));
     spawn_local(announce_takeovers(node));
     spawn_local(announce_handoffs(node));
     spawn_local(detect_stale_map(node));

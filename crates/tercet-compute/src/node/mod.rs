@@ -34,6 +34,7 @@ use crate::ownership::Ownership;
 use crate::pubsub::{Bus, Outbox};
 use crate::replication::read_time;
 use crate::running_scripts::RunningScripts;
+use crate::scan_durations::ScanDurations;
 use crate::script_store::ScriptStore;
 use crate::shards::TopologyReplies;
 use crate::slot_history::SlotHistory;
@@ -62,6 +63,7 @@ pub(crate) struct Node {
     pub ownership: Arc<Ownership>,
     pub slots: Arc<Slots>,
     pub slot_history: SlotHistory,
+    pub scan_durations: ScanDurations,
     pub key_counts: KeyCounts,
     pub keyspace_calls: KeyspaceCalls,
     pub metadata: MetadataCache,
@@ -114,6 +116,7 @@ impl Node {
                 ownership.node_id,
             ),
             client_memory: ClientMemory::new(&config, ownership.max_memory_bytes()),
+            scan_durations: ScanDurations::default(),
             key_counts: KeyCounts::default(),
             keyspace_calls: KeyspaceCalls::default(),
             scripts: ScriptStore::new(controller.clone(), network.clone(), ownership.node_id),

@@ -330,3 +330,53 @@ fn keys_fails_if_its_node_gains_slots_meanwhile() {
         Some("TRYAGAIN A slot moved during the command")
     );
 }
+
+/// Gives every node a wall clock that the test can advance.
+#[cfg(target_arch = "x86_64")]
+fn install_clock(cluster: &mut Cluster) -> impl Fn(i64) + use<> {
+    let clock = tercet_testkit::ShiftedClock::create(&cluster.directory().join("clock"), 0);
+    let nodes = [Role::Storage, Role::Compute].map(|role| cluster.find_nodes(role)).concat();
+    cluster.kill_nodes(&nodes);
+    for index in nodes {
+        clock.apply_to_node(cluster.node_mut(index));
+        cluster.restart(index);
+    }
+    for key in ["a", "b", "c"] {
+        cluster.connect().call_until_success(["HLEN", key]);
+    }
+    wait_until("each node has its share", DEFAULT_TIMEOUT, || {
+        let addresses = cluster.get_addresses(Role::Compute);
+        addresses.iter().all(|address| count_slots(cluster, address) > 5000)
+    });
+    move |offset_minutes| clock.set_offsets(offset_minutes * 60_000, 0)
+}
+
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn slow_scan_lists_slots_that_moved_long_before_it_reaches_their_former_owner() {
+    let (mut cluster, expected) = start_with_keys();
+    let set_minute = install_clock(&mut cluster);
+    let addresses = cluster.get_addresses(Role::Compute);
+    let mut first_scan = NodeScan::open(&addresses[0]);
+    let mut actual = first_scan.read_rest();
+    let mut second_scan = NodeScan::open(&addresses[1]);
+    actual.extend(second_scan.read_page());
+    cluster.run_command(&["drain", &addresses[2]]);
+
+    // A pause between two nodes.
+    set_minute(25);
+    let drained_keys = NodeScan::open(&addresses[2]).read_rest();
+    assert!(drained_keys.len() > 900, "the drained node listed {} keys", drained_keys.len());
+
+    // The second node takes two days.
+    set_minute(2 * 24 * 60);
+    actual.extend(second_scan.read_rest());
+    let lists_former_slots = || NodeScan::open(&addresses[2]).read_rest() == drained_keys;
+    wait_until("the drained node knows of the slow scan", DEFAULT_TIMEOUT, lists_former_slots);
+    actual.extend(drained_keys);
+    assert_complete(&actual, &expected);
+
+    // No scan that began before the move can still run.
+    set_minute(21 * 24 * 60);
+    assert_eq!(NodeScan::open(&addresses[2]).read_rest(), Keys::new());
+}

@@ -1,6 +1,6 @@
 //! SCAN, which stays complete while slots move.
 //!
-//! A node lists the slots that it has owned at any time since shortly before the scan's first call.
+//! A node lists the slots that it has owned at any time since the client's scan may have begun.
 //! It reads those that it no longer serves from storage. Their new owner may list them too.
 
 use std::io;
@@ -18,11 +18,10 @@ use crate::commands::ServerContext;
 use crate::execution::Execution;
 use crate::node::Node;
 use crate::residency::Retention;
+use crate::scan_durations::find_earliest_start;
 use crate::slot_history::read_unix_minute;
 use crate::slots::Access;
 
-/// How long before its first call to this node a client may have read its list of nodes.
-const NODE_LIST_AGE_MINUTES: u32 = 10;
 const SLOT_BITS: u32 = SLOT_COUNT.ilog2();
 /// JavaScript clients hold a cursor in a number, which has 53 bits. This leaves 22 days.
 const MINUTE_COUNT: u32 = 1 << (f64::MANTISSA_DIGITS - SLOT_BITS - CURSOR_BITS);
@@ -236,12 +235,17 @@ impl ServerContext<'_> {
         traversal: &mut Traversal,
     ) -> CommandResult<ControlFlow<()>> {
         let node = self.node;
-        let since_minute = call.cursor.start_minute.saturating_sub(NODE_LIST_AGE_MINUTES);
+        let since_minute =
+            find_earliest_start(&node.controller.get_topology(), call.cursor.start_minute);
         // A client may drop a failed node from its list, and continue on the others.
         let (takeovers, takeover_count) =
             &node.slot_history.list_takeovers_since(call.cursor.start_minute);
         // Another node's count says nothing, and a scan that alternates between nodes must end.
         let rewind_count = node.slot_history.find_rewind_count(call.cursor.encode());
+        // An invented cursor has an arbitrary start.
+        if rewind_count.is_some() {
+            node.scan_durations.record_call(call.cursor.start_minute, read_unix_minute());
+        }
         let may_rewind = rewind_count.is_some_and(|count| count < MAX_REWIND_COUNT);
         let has_moved =
             call.cursor.rewind(if may_rewind { takeovers } else { &[] }, *takeover_count);
