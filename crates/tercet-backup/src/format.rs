@@ -12,13 +12,10 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tercet_log::{Epoch, Lsn, SLOT_COUNT, Slot};
-use tercet_wire::ClusterVersion;
 use xxhash_rust::xxh3::xxh3_128;
 
 const MAGIC: [u8; 4] = *b"TCTB";
 const FORMAT_VERSION: u32 = 2;
-/// The first that may write manifests of format 2.
-pub const FORMAT_2_CLUSTER_VERSION: ClusterVersion = ClusterVersion(5);
 const COMPRESSION_LEVEL: i32 = 1;
 
 /// The index of 64 consecutive slots, the smallest unit that a restore reads.

@@ -2,8 +2,6 @@
 //!
 //! The times are a suffix of the stored value, so a backup that misses a change can still date it.
 
-use tercet_wire::ClusterVersion;
-
 const TIME_COUNT: usize = 16;
 const MAGIC: [u8; 8] = *b"\xffTRCT\xfe\x00\x01";
 /// Little-endian: the times, the change count and [`MAGIC`], of 8 bytes each.
@@ -32,11 +30,9 @@ impl ChangeTimes {
     }
 
     /// Appends the suffix to `value`, which at `time_ms` replaces the one that had these times.
-    pub fn append_suffix(self, value: &mut Vec<u8>, time_ms: u64, version: ClusterVersion) {
-        if version >= ClusterVersion(5) {
-            let times_ms = [time_ms].into_iter().chain(self.times_ms).take(TIME_COUNT);
-            value.extend(times_ms.chain([self.change_count + 1]).flat_map(u64::to_le_bytes));
-            value.extend(MAGIC);
-        }
+    pub fn append_suffix(self, value: &mut Vec<u8>, time_ms: u64) {
+        let times_ms = [time_ms].into_iter().chain(self.times_ms).take(TIME_COUNT);
+        value.extend(times_ms.chain([self.change_count + 1]).flat_map(u64::to_le_bytes));
+        value.extend(MAGIC);
     }
 }

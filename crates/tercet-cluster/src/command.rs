@@ -90,7 +90,7 @@ pub enum ClientCommand {
     /// Has no effect on a higher version.
     RaiseClusterVersion(ClusterVersion),
     /// Ends the recovery whose [`crate::REPLICA_RECOVERY_KEY`] has `revision`. Each slot gets its
-    /// replica set and an epoch above `last_epoch`. Since cluster version 5.
+    /// replica set and an epoch above `last_epoch`.
     RecoverReplicas {
         revision: u64,
         last_epoch: Epoch,

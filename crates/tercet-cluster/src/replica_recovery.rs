@@ -9,11 +9,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tercet_log::{Epoch, NodeId, QUORUM_SIZE, REPLICA_COUNT, SLOT_COUNT, SlotRange};
-use tercet_wire::ClusterVersion;
 
 use crate::{ClientCommand, Topology};
 
-pub const REPLICA_RECOVERY_VERSION: ClusterVersion = ClusterVersion(5);
 /// Also the prefix of the inventories' keys.
 pub const REPLICA_RECOVERY_KEY: &str = "cluster/replica-recovery";
 /// A lost epoch may be known only to a compute node or an absent disk, and must not be reused (I4).

@@ -68,10 +68,6 @@ impl StorageNode {
     }
 }
 
-/// From this version on, storage nodes answer `ProbeLogs`, `ReadClock` and `Echo`.
-pub const LOG_PROBE_VERSION: ClusterVersion = ClusterVersion(5);
-/// From this version on, a second replica confirms what is read from storage.
-pub const CONFIRMED_READ_VERSION: ClusterVersion = ClusterVersion(5);
 const RESERVED_EPOCH_COUNT: u32 = 15;
 
 /// Keys of the replicated map with this prefix describe the cluster itself, and are not backed up.
@@ -120,6 +116,7 @@ impl Topology {
     /// How many epochs each later assignment skips. No other process gets that many epochs after a
     /// slot's assigned one, so its owner may claim them without a controller.
     pub fn get_reserved_epoch_count(&self) -> u32 {
+        // A controller can replay commands of an earlier version.
         if self.get_cluster_version() >= ClusterVersion(5) { RESERVED_EPOCH_COUNT } else { 0 }
     }
 

@@ -14,7 +14,6 @@ use tercet_cluster::Topology;
 use tercet_log::NodeId;
 use tercet_net::{Connection, Network, Service};
 use tercet_scripting::{ScriptCache, compute_digest};
-use tercet_wire::ClusterVersion;
 use tokio::time::timeout;
 
 const COPY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -25,10 +24,6 @@ const FETCH_PEER_COUNT: usize = 3;
 /// because a timeout delays every queued script.
 pub(crate) type MissedCounts = Mutex<BTreeMap<NodeId, u64>>;
 
-fn has_shared_scripts(network: &Network, cache: &ScriptCache) -> bool {
-    network.get_cluster_version() >= ClusterVersion(5) && !cache.list_shared_digests().is_empty()
-}
-
 pub(crate) async fn send_script(
     network: &Network,
     topology: &Topology,
@@ -36,9 +31,6 @@ pub(crate) async fn send_script(
     source: Bytes,
     missed_counts: &MissedCounts,
 ) {
-    if network.get_cluster_version() < ClusterVersion(5) {
-        return;
-    }
     let send_copy = async |address: &str| {
         let mut connection = network.connect(address, Service::Script).await?;
         connection.send(&Some(&source)).await?;
@@ -67,7 +59,7 @@ pub(crate) async fn resend_scripts(
         let is_complete = match topology.compute_nodes.get(&id) {
             Some(peer) => {
                 !peer.is_down
-                    && (!has_shared_scripts(network, cache)
+                    && (cache.list_shared_digests().is_empty()
                         || request_transfer(network, &peer.bus_address, cache, true).await)
             }
             None => true,
@@ -88,9 +80,6 @@ pub(crate) async fn fetch_scripts(
     own_id: NodeId,
     cache: &ScriptCache,
 ) {
-    if network.get_cluster_version() < ClusterVersion(5) {
-        return;
-    }
     let peers = topology.compute_nodes.iter().filter(|(id, peer)| **id != own_id && !peer.is_down);
     let mut addresses = Vec::from_iter(peers.map(|(_, peer)| peer.bus_address.as_str()));
     addresses.shuffle(&mut rand::rng());

@@ -3,8 +3,8 @@
 use std::io;
 use std::time::Duration;
 
+use tercet_cluster::Topology;
 use tercet_cluster::message::{ClockReport, Hello};
-use tercet_cluster::{LOG_PROBE_VERSION, Topology};
 use tercet_log::Time;
 use tercet_log::lease_holder::ClockOffset;
 use tercet_net::clock::read_monotonic_ns;
@@ -19,9 +19,6 @@ pub fn read_controller_clocks(
     network: &Network,
     topology: &Topology,
 ) -> JoinSet<Option<(String, ClockOffset)>> {
-    if topology.get_cluster_version() < LOG_PROBE_VERSION {
-        return JoinSet::new();
-    }
     let hello = Hello { cluster_id: topology.cluster_id };
     let start_read = |address: &String| {
         let read = timeout(READ_TIMEOUT, read_clock(network.clone(), address.clone(), hello));

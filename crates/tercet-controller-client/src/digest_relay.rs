@@ -8,7 +8,6 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tercet_cluster::CONFIRMED_READ_VERSION;
 use tercet_log::NodeId;
 use tercet_log::message::{ReadError, ReadItem, ReadRequest, ReadResponse};
 use tercet_net::{Connection, Network, Service};
@@ -41,9 +40,6 @@ impl DigestRelay {
     /// The caller repeats its read.
     pub fn handle_item(&self, node: NodeId, item: &ReadItem) {
         let &ReadItem::Failed { slot, error: ReadError::Unreadable } = item else { return };
-        if self.network.get_cluster_version() < CONFIRMED_READ_VERSION {
-            return;
-        }
         let topology = self.controller.get_topology();
         let get_address = |id| Some(topology.storage_nodes.get(&id)?.address.clone());
         let replicas =

@@ -15,7 +15,6 @@ use tercet_cluster::{
 };
 use tercet_log::NodeId;
 use tercet_net::{Connection, Network, Sender};
-use tercet_wire::ClusterVersion;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
@@ -33,7 +32,6 @@ const DIRECT_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// For how long a compute node sends brief reports after it has lost a session with a working leader.
 /// Its link may drop large packets, and only a report can tell the leader that commits stall.
 const BRIEF_REPORT_DURATION: Duration = Duration::from_secs(10);
-const BRIEF_REPORT_VERSION: ClusterVersion = ClusterVersion(5);
 /// For how long a storage node reports `has_rejoined` after `SESSION_TIMEOUT` without a leader.
 /// Compute nodes need up to a connection timeout to reach it again.
 const REJOIN_DURATION: Duration = Duration::from_secs(2);
@@ -132,7 +130,6 @@ impl SessionDriver {
                 }
             };
             if has_failed
-                && self.network.get_cluster_version() >= BRIEF_REPORT_VERSION
                 && next_leader.as_ref().is_some_and(|leader| leader.rank.term == rank.term)
             {
                 self.brief_report_deadline = Instant::now() + BRIEF_REPORT_DURATION;

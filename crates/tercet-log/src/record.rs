@@ -34,7 +34,7 @@ pub struct RecordHeader {
 }
 
 impl RecordHeader {
-    /// From cluster version 5 on: the owner could not tell which of two zones' clocks was right.
+    /// The owner could not tell which of two zones' clocks was right.
     pub const DISPUTED_TIMESTAMP_MS: u64 = 0;
 }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tercet_cluster::ReplicaSet;
-use tercet_data::effect::{DigestBuilder, DigestScope};
+use tercet_data::effect::DigestBuilder;
 use tercet_log::message::{
     ReadClass, ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse, RejectionReason,
 };
@@ -53,7 +53,7 @@ pub enum FetchError {
     Fenced,
 }
 
-/// Makes a fetch compare two replicas. They must answer at one LSN, as they do from cluster version 5.
+/// Makes a fetch compare two replicas. They answer at one LSN.
 #[derive(Clone, Copy, Default)]
 pub struct Confirmation {
     /// By replica, whether it is recorded as down.
@@ -180,8 +180,7 @@ impl<T> Fetch<T> {
 fn is_same_value(operation: &ReadOperation, left: &[Bytes], right: &[Bytes]) -> bool {
     let compute_digest = |chunks: &[Bytes]| {
         let ReadOperation::Fetch { member_range, .. } = operation else { return None };
-        let mut builder =
-            DigestBuilder::new(DigestScope::Complete, member_range.first..=member_range.last);
+        let mut builder = DigestBuilder::new(member_range.first..=member_range.last);
         chunks.iter().try_for_each(|chunk| builder.add_effects(chunk)).ok()?;
         builder.finish_key();
         Some(Vec::from_iter(builder.drain_digests()))

@@ -11,7 +11,6 @@ use tercet_cluster::planner::PlannerConfig;
 use tercet_log::durable::LogState;
 use tercet_log::writer::SlotStatus;
 use tercet_log::{Lsn, Slot, SlotRange, Time};
-use tercet_storage::node::DigestScope;
 
 use tercet_simdisk::SimulatedDisk;
 
@@ -208,10 +207,8 @@ impl Simulation {
         let slot = self.context.choose(&self.slots);
         let node = self.storage_hosts[&host].get_node()?;
         let peer = self.storage_hosts[&(host % self.storage_hosts.len() + 1)].get_node()?;
-        let digests = [
-            node.compute_digest(slot, DigestScope::Complete, &mut drop)?,
-            peer.compute_digest(slot, DigestScope::Complete, &mut drop)?,
-        ];
+        let digests =
+            [node.compute_digest(slot, &mut drop)?, peer.compute_digest(slot, &mut drop)?];
         assert!(node.compare_digests(slot, digests)?, "the digests of slot {slot} differ");
         self.context.statistics.compared_digests += 1;
         Some(())

@@ -17,8 +17,7 @@ use super::progress::Progress;
 use super::reservation::Reservation;
 use super::resumption::acquire_continuation;
 use crate::format::{
-    Checkpoint, FORMAT_2_CLUSTER_VERSION, Manifest, compute_digests, format_checkpoint_path,
-    format_manifest_path,
+    Checkpoint, Manifest, compute_digests, format_checkpoint_path, format_manifest_path,
 };
 use crate::location::Location;
 use crate::reader::{ItemSink, MAX_DIFFERENCE_MS, Source, estimate_time_ms};
@@ -139,14 +138,9 @@ impl BackupWriter {
         }
     }
 
-    fn is_format_2(&self) -> bool {
-        self.source.controller.get_topology().get_cluster_version() >= FORMAT_2_CLUSTER_VERSION
-    }
-
     /// Uploads the data, and sets `pending_manifest`.
     async fn copy_increment(&mut self, is_last: bool) -> Result<IncrementSummary> {
-        let is_format_2 = self.is_format_2();
-        let source = Source { reads_tails: is_format_2, ..self.source.clone() };
+        let source = Source { reads_tails: true, ..self.source.clone() };
         let start_ms = *source.read_clock().await?.start();
         let create_writer = || ObjectWriter::new(self.destination.clone());
         let confirm = async {
@@ -178,9 +172,9 @@ impl BackupWriter {
             start_ms,
             end_ms: *end_times.end(),
             has_snapshots: round.has_snapshots,
-            metadata: if is_format_2 { Default::default() } else { metadata.clone() },
+            metadata: Default::default(),
             frames: round.outputs.concat(),
-            extension: is_format_2.then_some(extension),
+            extension: Some(extension),
             is_time_disputed: dispute_count != self.dispute_count,
         };
         if manifest.is_time_disputed {
@@ -221,7 +215,7 @@ impl BackupWriter {
     async fn write_pending_manifest(&mut self) -> Result<()> {
         if let Some((manifest, summary)) = self.pending_manifest.clone() {
             let Destination { reservation, increment, .. } = &self.destination;
-            if self.source.log_read_interval.is_some() && self.is_format_2() {
+            if self.source.log_read_interval.is_some() {
                 let path = format_checkpoint_path(&self.name, *increment);
                 self.destination.write_object(&path, self.checkpoint.encode()?.into()).await?;
             }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tercet_cluster::{LOG_PROBE_VERSION, Topology};
+use tercet_cluster::Topology;
 use tercet_controller_client::read_controller_clocks;
 use tercet_log::lease_holder::{ClockOffset, ClockReading, ControllerClocks, MAX_CLOCK_SKEW_MS};
 use tercet_log::message::{ReadItem, ReadOperation};
@@ -25,16 +25,12 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 const READING_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Source {
-    /// Bounds the cluster's time at the return. Before cluster version 5 it is this machine's time.
+    /// Bounds the cluster's time at the return.
     /// If two zones disagree and no majority decides, it adds 1 to `dispute_count`.
     pub async fn read_clock(&self) -> Result<RangeInclusive<u64>> {
         let start = Instant::now();
         loop {
             let topology = self.controller.get_topology();
-            if topology.get_cluster_version() < LOG_PROBE_VERSION {
-                let time_ms = read_wall_clock_ms();
-                return Ok(time_ms..=time_ms);
-            }
             if let Some((times, is_disputed)) = self.read_median_clock(&topology).await {
                 self.dispute_count.fetch_add(is_disputed.into(), Relaxed);
                 return Ok(times);

@@ -7,10 +7,10 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tercet_cluster::{LOG_PROBE_VERSION, Topology};
+use tercet_cluster::Topology;
 use tercet_loader::Retry;
 use tercet_log::message::{LogProbe, ReadItem, ReadOperation, Trust};
-use tercet_log::{LogPosition, Lsn, NodeId, QUORUM_SIZE, Slot, SlotRange};
+use tercet_log::{LogPosition, NodeId, QUORUM_SIZE, Slot, SlotRange};
 use tokio::time::timeout;
 
 use super::Source;
@@ -104,18 +104,6 @@ impl Source {
         node: NodeId,
         slots: Vec<Slot>,
     ) -> Result<Vec<LogProbe>> {
-        if topology.get_cluster_version() < LOG_PROBE_VERSION {
-            let create_probe = |(slot, last_lsn)| LogProbe {
-                slot,
-                trust: Trust::Verified,
-                history: Default::default(),
-                last_lsn,
-                commit_lsn: last_lsn,
-                witnessed_position: None,
-            };
-            let ends = self.read_log_ends(topology, node, slots).await?;
-            return Ok(ends.into_iter().map(create_probe).collect());
-        }
         let mut stream =
             self.start_read(topology, node, ReadOperation::ProbeLogs { slots }).await?;
         let mut probes = Vec::new();
@@ -125,50 +113,5 @@ impl Source {
             }
         }
         Ok(probes)
-    }
-
-    /// A read from past the end reports the commit LSN. A second read finds any records after it.
-    async fn read_log_ends(
-        &self,
-        topology: &Topology,
-        node: NodeId,
-        slots: Vec<Slot>,
-    ) -> Result<BTreeMap<Slot, Lsn>> {
-        let commit_lsns = self
-            .find_log_ends(topology, node, slots.into_iter().map(|slot| (slot, Lsn::MAX)).collect())
-            .await?;
-        self.find_log_ends(
-            topology,
-            node,
-            commit_lsns.into_iter().map(|(slot, lsn)| (slot, lsn + 1)).collect(),
-        )
-        .await
-    }
-
-    async fn find_log_ends(
-        &self,
-        topology: &Topology,
-        node: NodeId,
-        starts: Vec<(Slot, Lsn)>,
-    ) -> Result<BTreeMap<Slot, Lsn>> {
-        let mut stream = self
-            .start_read(topology, node, ReadOperation::ReadLog { starts, committed_only: false })
-            .await?;
-        let (mut record_lsns, mut ends) = (BTreeMap::new(), BTreeMap::new());
-        while let Some(item) = stream.receive_item().await? {
-            match item {
-                ReadItem::Records(batch) => {
-                    for record in batch.decode() {
-                        let header = *record?.header();
-                        record_lsns.insert(header.slot, header.lsn);
-                    }
-                }
-                ReadItem::LogEnd { slot, commit_lsn } => {
-                    ends.insert(slot, commit_lsn.max(record_lsns.remove(&slot).unwrap_or(0)));
-                }
-                _ => {}
-            }
-        }
-        Ok(ends)
     }
 }

@@ -68,11 +68,7 @@ pub(super) async fn restore_metadata(
         if is_replaced {
             let mut value = convert_value(key, value)?;
             let now_ms = source.read_undisputed_time_ms().await?.unwrap_or(0);
-            change_times.append_suffix(
-                &mut value,
-                now_ms,
-                controller.get_topology().get_cluster_version(),
-            );
+            change_times.append_suffix(&mut value, now_ms);
             let revision = current.map(|entry| entry.revision);
             store(key, revision, value.into()).await?.with_context(|| describe_failure(key))?;
         } else if value.is_some_and(|value| value != current_value) {

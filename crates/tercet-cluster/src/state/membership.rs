@@ -94,6 +94,7 @@ impl Batch<'_> {
         self.registry
             .disks
             .insert(node, DiskRecord { zone: zone.clone(), mark, incarnation, previous_mark });
+        // A controller can replay commands of an earlier version.
         if mark.boot_count > 1 && self.topology.get_cluster_version() >= ClusterVersion(5) {
             let entry = MetadataEntry { revision: mark.boot_count, value: Default::default() };
             self.topology.metadata.insert(format_boot_count_key(node), Arc::new(entry));

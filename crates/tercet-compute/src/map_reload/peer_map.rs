@@ -11,7 +11,6 @@ use futures_util::future::join_all;
 use rand::seq::SliceRandom;
 use tercet_cluster::{ComputeNode, Topology};
 use tercet_net::{Connection, Service};
-use tercet_wire::ClusterVersion;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
@@ -32,9 +31,7 @@ impl Node {
 pub(crate) async fn follow_peer_maps(node: &'static Node) {
     loop {
         sleep(QUERY_INTERVAL).await;
-        if !node.continuity.peer_map.is_needed.load(Relaxed)
-            || node.network.get_cluster_version() < ClusterVersion(5)
-        {
+        if !node.continuity.peer_map.is_needed.load(Relaxed) {
             node.continuity.peer_map.stopped_addresses.lock().clear();
             continue;
         }

@@ -14,7 +14,6 @@ use tercet_cluster::Topology;
 use tercet_commands::{CommandError, CommandResult};
 use tercet_log::NodeId;
 use tercet_net::{Connection, Service};
-use tercet_wire::ClusterVersion;
 use tokio::time::{sleep, timeout};
 
 use super::{Node, has_slots};
@@ -32,9 +31,6 @@ impl Node {
     /// Returns once each other node has this node's libraries and users, or is down and has lost its
     /// slots. It then gets slots only through a later topology, which has them.
     pub async fn wait_for_peer_functions(&self) -> CommandResult {
-        if self.network.get_cluster_version() < ClusterVersion(5) {
-            return Ok(());
-        }
         let topology = self.controller.get_topology();
         let peers = topology.compute_nodes.iter().filter(|(id, _)| **id != self.ownership.node_id);
         let waits = peers.map(async |(&id, peer)| {

@@ -7,7 +7,6 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tercet_cluster::Topology;
 use tercet_net::{Connection, Service};
-use tercet_wire::ClusterVersion;
 use tokio::time::timeout;
 
 use super::Node;
@@ -19,9 +18,6 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 impl Node {
     /// A peer that is up but silent counts as a conflict. The calls of one that is down are unknown.
     pub async fn has_conflicting_peer(&self, call: &KeyspaceCall) -> bool {
-        if self.network.get_cluster_version() < ClusterVersion(5) {
-            return false;
-        }
         let topology = self.controller.get_topology();
         let peers = topology.compute_nodes.iter().filter(|(id, _)| **id != call.node);
         let checks = peers.map(async |(id, peer)| {

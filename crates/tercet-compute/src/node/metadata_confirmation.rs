@@ -16,7 +16,6 @@ use rand::seq::IteratorRandom;
 use tercet_log::Time;
 use tercet_log::silence::MAX_SILENCE_TIMEOUT;
 use tercet_net::{Connection, Service};
-use tercet_wire::ClusterVersion;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
@@ -46,8 +45,6 @@ impl Node {
     pub fn is_metadata_confirmed(&self, arrival: ClockReading) -> bool {
         self.ownership.replicator.has_confirmed_lease(arrival)
             || arrival.monotonic < *self.metadata_confirmation.query_time.borrow()
-            // Changes wait for no node, and peers answer no query.
-            || (self.network.get_cluster_version() < ClusterVersion(5) && !self.may_have_stale_metadata(arrival.monotonic))
     }
 
     /// Returns false if no storage quorum, controller or peer answers.
@@ -149,7 +146,6 @@ impl Node {
                 .filter(|&(_, id)| id != self.ownership.node_id)
                 .filter_map(|(_, id)| topology.compute_nodes.get(&id));
             if queries.len() < MAX_PEER_QUERIES
-                && self.network.get_cluster_version() >= ClusterVersion(5)
                 && let Some(peer) = peers.choose(&mut rand::rng())
             {
                 queries.push(timeout(UPDATE_TIMEOUT, self.query_peer(peer.bus_address.clone())));

@@ -66,7 +66,7 @@ impl Node {
             let Some(mut value) = value else { return Ok(result) };
             let topology = self.controller.get_topology();
             let time_ms = read_timestamp_ms(&topology);
-            change_times.append_suffix(&mut value, time_ms, topology.get_cluster_version());
+            change_times.append_suffix(&mut value, time_ms);
             let can_fit = name.len() + value.len() <= MAX_METADATA_BYTES;
             let session_count = self.controller.count_sessions();
             let swap = self.controller.swap_metadata(name.to_owned(), revision, Some(value.into()));

@@ -17,8 +17,7 @@ use tercet_log::{
     Epoch, LEASE_DURATION, LEASE_RENEWAL_INTERVAL, Lsn, NodeId, REPLICA_COUNT, RecordHeader,
     SlotRange, Time,
 };
-use tercet_net::{Connection, Network, Receiver, Sender};
-use tercet_wire::ClusterVersion;
+use tercet_net::{Connection, Receiver, Sender};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -41,8 +40,6 @@ pub(super) struct SharedLease {
     /// The bounds of the replicas' median clock, which are known from the first renewal on.
     min_clock_offset_ms: AtomicI64,
     max_clock_offset_ms: AtomicI64,
-    /// Backups of format 1 have no disputed times.
-    marks_disputed_times: AtomicBool,
     validity_waiters: Mutex<Vec<Waker>>,
     confirmation_waiters: Mutex<Vec<Waker>>,
     renewal_triggers: [Arc<Notify>; REPLICA_COUNT],
@@ -56,7 +53,6 @@ impl SharedLease {
             renewal_wall_clock_ms: AtomicU64::new(0),
             min_clock_offset_ms: AtomicI64::new(UNKNOWN_CLOCK_OFFSET_MS),
             max_clock_offset_ms: AtomicI64::new(UNKNOWN_CLOCK_OFFSET_MS),
-            marks_disputed_times: AtomicBool::new(false),
             validity_waiters: Mutex::default(),
             confirmation_waiters: Mutex::default(),
             renewal_triggers,
@@ -128,7 +124,7 @@ impl SharedLease {
     #[inline]
     pub fn compute_timestamp_ms(&self, now: ClockReading) -> u64 {
         let offset = self.get_clock_offset();
-        if offset.is_disputed() && self.marks_disputed_times.load(Relaxed) {
+        if offset.is_disputed() {
             return RecordHeader::DISPUTED_TIMESTAMP_MS;
         }
         offset.compute_timestamp_ms(now)
@@ -160,7 +156,6 @@ impl SharedLease {
 pub(super) struct Leases {
     read_mode: ReadMode,
     appender: Arc<Appender>,
-    network: Network,
     /// Renewals are the node's sign of life, so they stop while its event loops are stuck.
     pub is_suspended: AtomicBool,
     pub grant_count: AtomicU64,
@@ -216,11 +211,10 @@ impl Link {
 }
 
 impl Leases {
-    pub fn new(read_mode: ReadMode, appender: Arc<Appender>, network: Network) -> Self {
+    pub fn new(read_mode: ReadMode, appender: Arc<Appender>) -> Self {
         Self {
             read_mode,
             appender,
-            network,
             is_suspended: AtomicBool::new(false),
             grant_count: AtomicU64::new(0),
             wait_count: Counter::default(),
@@ -427,7 +421,7 @@ impl Leases {
             let link = state.links.entry(node).or_default();
             (link.round_trip, link.unanswered_time) = (Some(round_trip), None);
             link.answered_time = Some(send_time);
-            if has_jumped && self.network.get_cluster_version() >= ClusterVersion(5) {
+            if has_jumped {
                 link.clock_jump_time = Some(now.monotonic);
                 link.releases.get_or_insert_default().push(LeaseRequest::ClockJump);
                 link.trigger.notify_one();
@@ -441,9 +435,6 @@ impl Leases {
             let lease = &state.leases[&id];
             let find_offset = |replicas| STORAGE_CLOCKS.lock().find_median_offset(replicas);
             if let Some(offset) = state.holder.get_replicas(id).and_then(find_offset) {
-                if offset.is_disputed() && self.network.get_cluster_version() >= ClusterVersion(5) {
-                    lease.marks_disputed_times.store(true, Relaxed);
-                }
                 let old_offset = lease.get_clock_offset();
                 lease.min_clock_offset_ms.store(offset.min_ms, Relaxed);
                 lease.max_clock_offset_ms.store(offset.max_ms, Relaxed);

@@ -118,7 +118,7 @@ impl Replicator {
         append_runtimes[0].spawn(appender.clone().forward_records());
         tokio::spawn(appender.clone().run_timer());
         let lease_runtime = spawn_runtime("leases")?;
-        let leases = Leases::new(config.ownership.read_mode, appender.clone(), network.clone());
+        let leases = Leases::new(config.ownership.read_mode, appender.clone());
         let shared = Arc::new(Shared { network, node_id, incarnation, appender, leases });
         Ok((
             Arc::new(Self {

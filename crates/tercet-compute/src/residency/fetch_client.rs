@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tercet_cluster::{CONFIRMED_READ_VERSION, Topology};
+use tercet_cluster::Topology;
 use tercet_log::message::{ReadOperation, ReadRequest};
 use tercet_log::{NodeId, Slot, Time};
 use tercet_net::{Connection, Service};
@@ -94,12 +94,14 @@ impl FetchClient {
                     fetcher.set_distance(node, self.reader.get_distance(topology, node));
                 }
             }
-            let confirmation = (self.reader.network.get_cluster_version()
-                >= CONFIRMED_READ_VERSION)
-                .then(|| Confirmation {
-                    is_down: replicas.map(|node| topology.storage_nodes[&node].is_down),
-                });
-            fetcher.start_fetch(now, replicas, operation, confirmation, recipient);
+            let is_down = replicas.map(|node| topology.storage_nodes[&node].is_down);
+            fetcher.start_fetch(
+                now,
+                replicas,
+                operation,
+                Some(Confirmation { is_down }),
+                recipient,
+            );
         });
     }
 

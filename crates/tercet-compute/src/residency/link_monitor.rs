@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use tercet_cluster::{LOG_PROBE_VERSION, Topology};
+use tercet_cluster::Topology;
 use tercet_log::message::{ReadClass, ReadOperation, ReadRequest, ReadResponse};
 use tercet_log::{NodeId, QUORUM_SIZE, SlotRange};
 use tercet_net::Service;
@@ -56,9 +56,6 @@ pub(super) async fn monitor_links(
         let failed_nodes = unreadable_nodes.lock().clone();
         let delay = if failed_nodes.is_empty() { Duration::MAX } else { Duration::ZERO };
         let checks_all_nodes = timeout(delay, has_failed_read.notified()).await.is_ok();
-        if reader.network.get_cluster_version() < LOG_PROBE_VERSION {
-            continue;
-        }
         let mut nodes = storage_nodes.borrow().clone();
         nodes.retain(|node| checks_all_nodes || failed_nodes.contains(node));
         let deadline = Instant::now() + ECHO_TIMEOUT;

@@ -10,13 +10,12 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tercet_cluster::LOG_PROBE_VERSION;
 use tercet_data::{
     FetchTicket, LoadedKey, LoadedSegment, MissingNames, Residency, ScanTicket, SegmentBuilder,
     SlotTable,
 };
 use tercet_log::message::{LogProbe, ReadItem, ReadOperation, ReadTarget};
-use tercet_log::{HashRange, Lsn, REPLICA_COUNT, Slot};
+use tercet_log::{HashRange, REPLICA_COUNT, Slot};
 use tercet_residency::acquire_ticket;
 use tokio::time::{Instant, sleep};
 
@@ -175,18 +174,6 @@ impl ResidencyManager {
     pub(crate) async fn find_foreign_targets(&self, slots: &[Slot]) -> io::Result<Vec<ReadTarget>> {
         let create_target = |&slot| ReadTarget { slot, owner_epoch: None, min_lsn: 0 };
         let targets = Vec::from_iter(slots.iter().map(create_target));
-        if self.reader.network.get_cluster_version() >= LOG_PROBE_VERSION {
-            self.probe_logs(slots, targets).await
-        } else {
-            self.read_later_log_ends(slots, targets).await
-        }
-    }
-
-    async fn probe_logs(
-        &self,
-        slots: &[Slot],
-        targets: Vec<ReadTarget>,
-    ) -> io::Result<Vec<ReadTarget>> {
         let probe_replica = async |replica_index| {
             let operation = ReadOperation::ProbeLogs { slots: slots.to_vec() };
             let mut stream =
@@ -218,67 +205,6 @@ impl ResidencyManager {
             }
         }
         Err(last_error)
-    }
-
-    /// For storage nodes without `ProbeLogs`: takes the later end of any two replicas.
-    async fn read_later_log_ends(
-        &self,
-        slots: &[Slot],
-        mut targets: Vec<ReadTarget>,
-    ) -> io::Result<Vec<ReadTarget>> {
-        let read_lsns = async |replica_index| {
-            let no_records = slots.iter().map(|&slot| (slot, Lsn::MAX)).collect();
-            let commit_lsns = self.read_log_ends(no_records, replica_index).await?;
-            let tails = commit_lsns.into_iter().map(|(slot, lsn)| (slot, lsn + 1)).collect();
-            self.read_log_ends(tails, replica_index).await
-        };
-        let mut reads = FuturesUnordered::from_iter((0..REPLICA_COUNT as u32).map(read_lsns));
-        let (mut answer_count, mut last_error) = (0, None);
-        while let Some(result) = reads.next().await {
-            match result {
-                Ok(lsns) => {
-                    for target in &mut targets {
-                        target.min_lsn = target.min_lsn.max(lsns[&target.slot]);
-                    }
-                    answer_count += 1;
-                }
-                Err(error) => last_error = Some(error),
-            }
-            if answer_count > REPLICA_COUNT / 2 {
-                return Ok(targets);
-            }
-        }
-        Err(last_error.expect("a replica failed"))
-    }
-
-    /// By slot, the replica's commit LSN or else its last record from the given LSN on.
-    async fn read_log_ends(
-        &self,
-        starts: Vec<(Slot, Lsn)>,
-        replica_index: u32,
-    ) -> io::Result<BTreeMap<Slot, Lsn>> {
-        let (first_slot, mut remaining_count) = (starts[0].0, starts.len());
-        let operation = ReadOperation::ReadLog { starts, committed_only: false };
-        let mut stream =
-            self.reader.open_demand_stream(first_slot, operation, replica_index).await?;
-        let mut ends = BTreeMap::new();
-        let mut record_lsn = |slot, lsn: Lsn| {
-            let end = ends.entry(slot).or_default();
-            *end = lsn.max(*end);
-        };
-        while remaining_count > 0 {
-            match stream.receive_item().await? {
-                Some(ReadItem::Records(records)) => {
-                    records.peek_records().for_each(|(end, _)| record_lsn(end.slot, end.lsn));
-                }
-                Some(ReadItem::LogEnd { slot, commit_lsn }) => {
-                    record_lsn(slot, commit_lsn);
-                    remaining_count -= 1;
-                }
-                item => return Err(make_stream_error(item)),
-            }
-        }
-        Ok(ends)
     }
 
     /// Tries the replicas of `slot` in turn, off the caller's thread.

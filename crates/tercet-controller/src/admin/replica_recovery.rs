@@ -1,7 +1,6 @@
 //! `tercet recover-replicas`.
 
 use anyhow::{bail, ensure};
-use tercet_cluster::REPLICA_RECOVERY_VERSION;
 use tokio::time::sleep;
 
 use super::{AdminClient, ConnectionArgs, POLL_INTERVAL, run_command};
@@ -43,10 +42,6 @@ pub fn run_recover_replicas(args: RecoverReplicasArgs) -> anyhow::Result<()> {
 async fn start_recovery(admin: &AdminClient) -> anyhow::Result<()> {
     loop {
         let topology = admin.wait_for_answer(admin.client.read_topology()).await?;
-        ensure!(
-            topology.get_cluster_version() >= REPLICA_RECOVERY_VERSION,
-            "this command needs cluster version {REPLICA_RECOVERY_VERSION}"
-        );
         ensure!(!topology.slots.is_empty(), "the cluster has not assigned its slots yet");
         // Only a current report gives a node a disk size.
         let nodes = admin.get_status().await?.storage_nodes;

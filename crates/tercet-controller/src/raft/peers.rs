@@ -9,7 +9,6 @@ use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 use tercet_cluster::find_median;
 use tercet_cluster::status::{ControllerStatus, NodeState};
-use tercet_wire::ClusterVersion;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -34,7 +33,6 @@ const SESSIONS_PER_TOLERANCE_STEP: usize = 250;
 const MIN_LEADERSHIP_DURATION: Duration = Duration::from_secs(10);
 /// A controller whose sync has taken this long is down, as a storage node is.
 const STALLED_SYNC_DURATION: Duration = Duration::from_secs(3);
-const ECHO_VERSION: ClusterVersion = ClusterVersion(5);
 /// Exceeds a jumbo frame.
 const ECHO_LENGTH: usize = 10_000;
 const ECHO_TIMEOUT: Duration = Duration::from_secs(2);
@@ -258,9 +256,6 @@ async fn sample_peer(node: Arc<RaftNode>, address: String) {
 async fn send_echo_requests(node: Arc<RaftNode>, address: String) {
     loop {
         sleep(SAMPLE_INTERVAL).await;
-        if node.pool.network.get_cluster_version() < ECHO_VERSION {
-            continue;
-        }
         let request = PeerRequest::Echo(vec![0; ECHO_LENGTH]);
         let start_time = Instant::now();
         let result = node.pool.call_peer::<Vec<u8>>(&address, request, ECHO_TIMEOUT).await;

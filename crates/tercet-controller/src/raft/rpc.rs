@@ -49,7 +49,7 @@ pub enum PeerRequest {
     TransferLeader(TransferLeaderRequest<TypeConfig>),
     /// Has no response. The rest of the connection carries empty messages.
     StreamHeartbeats,
-    /// The response is the same bytes. Needs cluster version 5.
+    /// The response is the same bytes.
     Echo(Vec<u8>),
 }
 

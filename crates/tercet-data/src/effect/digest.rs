@@ -13,18 +13,9 @@ use crate::stream::{Stream, StreamDelta, StreamId};
 use crate::value::LargeValue;
 use crate::{ValueView, hash_member, varint};
 
-/// Only digests of one scope are comparable.
-#[derive(Clone, Copy, PartialEq)]
-pub enum DigestScope {
-    /// What cluster version 4 compares: of a stream's consumer groups, only the names.
-    WithoutConsumers,
-    Complete,
-}
-
 /// Consumes the effects of a scan or a fetch. Member updates, pushes and stream entries are hashed as
 /// they pass, so a large collection needs no memory.
 pub struct DigestBuilder {
-    scope: DigestScope,
     /// A packed value also has other members, whose updates the read omits.
     member_range: RangeInclusive<u64>,
     /// `None` between keys.
@@ -90,11 +81,10 @@ pub fn compute_name_digest(effects: &[u8]) -> Result<u64, EffectError> {
 }
 
 impl DigestBuilder {
-    pub fn new(scope: DigestScope, member_range: RangeInclusive<u64>) -> Self {
+    pub fn new(member_range: RangeInclusive<u64>) -> Self {
         let (key_hash, key, digest, value, base_members, scratch, finished_keys) =
             Default::default();
         Self {
-            scope,
             member_range,
             key_hash,
             key,
@@ -142,9 +132,7 @@ impl DigestBuilder {
             effect.key.clone_into(&mut self.key);
         }
         // Storage folds every other change of a list, so no later effect refers to these elements.
-        if self.scope == DigestScope::Complete
-            && matches!(effect.opcode, Opcode::PushFront | Opcode::PushBack)
-        {
+        if matches!(effect.opcode, Opcode::PushFront | Opcode::PushBack) {
             return self.hash_pushed_elements(effect);
         }
         let Some(member) = effect.member else { return apply_effect(&mut self.value, effect) };
@@ -190,11 +178,10 @@ impl DigestBuilder {
         };
         match value.view(&[]) {
             ValueView::String(value) => add_bytes(value),
-            ValueView::List(list) if self.scope == DigestScope::Complete => {
+            ValueView::List(list) => {
                 let parts = list.iter().map(SequenceHash::from_element).chain([back]);
                 add_bytes(&parts.fold(front, SequenceHash::append_sequence).hash.to_le_bytes());
             }
-            ValueView::List(list) => list.iter().for_each(add_bytes),
             ValueView::Hash(map) => map.iter().for_each(|(field, value)| {
                 add_member(field, &|encoder| {
                     encoder.set_field(field, value, map.get_deadline(field))
@@ -208,11 +195,8 @@ impl DigestBuilder {
             }),
             ValueView::Stream(stream) => {
                 hash = hash_entries(stream, hash);
-                let mut add_bytes = |bytes: &[u8]| hash = xxh3_64_with_seed(bytes, hash);
-                match self.scope {
-                    DigestScope::Complete => stream.encode_groups_as_deltas(add_bytes),
-                    _ => stream.get_groups().keys().for_each(|name| add_bytes(name)),
-                }
+                stream
+                    .encode_groups_as_deltas(|bytes: &[u8]| hash = xxh3_64_with_seed(bytes, hash));
             }
         }
         self.digest = self.digest.wrapping_add(hash);
@@ -225,7 +209,7 @@ mod tests {
     use crate::{End, KeyHasher, SlotTable};
 
     fn compute_digests(effects: &[u8]) -> Vec<(u64, u64)> {
-        let mut builder = DigestBuilder::new(DigestScope::Complete, 0..=u64::MAX);
+        let mut builder = DigestBuilder::new(0..=u64::MAX);
         builder.add_effects(effects).unwrap();
         builder.finish_key();
         builder.drain_digests().collect()
@@ -283,7 +267,7 @@ mod tests {
             assert_eq!(is_equal, [front, back].concat() == "abcd", "{front} and {back}");
         }
 
-        let mut builder = DigestBuilder::new(DigestScope::Complete, 0..=u64::MAX);
+        let mut builder = DigestBuilder::new(0..=u64::MAX);
         builder.add_effects(&encode_pushes("ab", "cd")).unwrap();
         let view = builder.value.as_ref().unwrap().view(&[]);
         assert!(matches!(view, ValueView::List(list) if list.iter().next().is_none()));
@@ -291,8 +275,7 @@ mod tests {
 
     #[test]
     fn stream_is_hashed_in_parts_without_keeping_its_entries() {
-        let (mut builder, mut effects) =
-            (DigestBuilder::new(DigestScope::Complete, 0..=u64::MAX), Vec::new());
+        let (mut builder, mut effects) = (DigestBuilder::new(0..=u64::MAX), Vec::new());
         EffectEncoder::new(&mut effects, 1, b"key").put_empty_value(Opcode::PutStream, Some(5));
         builder.add_effects(&effects).unwrap();
         for milliseconds in 1..4 {

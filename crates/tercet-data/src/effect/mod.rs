@@ -19,7 +19,7 @@ mod reducer;
 mod snapshot;
 
 pub use change::Change;
-pub use digest::{DigestBuilder, DigestScope, compute_name_digest};
+pub use digest::{DigestBuilder, compute_name_digest};
 pub use element_counts::ElementCounts;
 pub use reducer::Reducer;
 pub(crate) use snapshot::PushBatch;

@@ -25,7 +25,7 @@ pub enum LeaseRequest {
         slots: Vec<(SlotRange, Epoch)>,
     },
     /// The replica's clock has jumped ahead of the sender's, as after a pause that stopped the latter.
-    /// Precedes the renewal that echoes that grant, and has no answer. From cluster version 5 on.
+    /// Precedes the renewal that echoes that grant, and has no answer.
     ClockJump,
 }
 

@@ -175,10 +175,10 @@ pub enum ReplicaMessage {
     /// The replica's promises for these slots still count only together with its partners'.
     Obligated(Vec<(Slot, Epoch)>),
     /// The room that the disk has for this owner's uncommitted large records. It refuses a write that
-    /// would exceed a quorum's. A connection starts with `None`. Since cluster version 5.
+    /// would exceed a quorum's. A connection starts with `None`.
     RecordLimit(Option<u64>),
     /// Precedes the greeting. An attachment lets this process vote, so the owner must first stop
-    /// counting the disk's earlier processes. Since cluster version 5.
+    /// counting the disk's earlier processes.
     BootCount(u64),
 }
 

@@ -62,19 +62,19 @@ pub enum ReadOperation {
     /// Allows `count` more responses on this connection, and has none itself. Until the first
     /// grant, only TCP limits them.
     GrantResponses { count: u16 },
-    /// Answered from memory, with one `Probe` or `Failed` per slot. Needs cluster version 5.
+    /// Answered from memory, with one `Probe` or `Failed` per slot.
     ProbeLogs { slots: Vec<Slot> },
-    /// Answered with `Clock`. Needs cluster version 5.
+    /// Answered with `Clock`.
     ReadClock,
     /// `ReadLog` with uncommitted records, for a peer that can identify records by their history. A
     /// witness also sends what its witness log has of a slot before `Failed`, which may have gaps and
-    /// repetitions. Needs cluster version 5.
+    /// repetitions.
     ReadLogAndWitnessLog { starts: Vec<(Slot, Lsn)> },
-    /// Answered with `Echo`, to test the link. Needs cluster version 5.
+    /// Answered with `Echo`, to test the link.
     Echo { payload: Bytes },
     /// The digests of each slot's keys at a position that the sender knows to be committed. For each
     /// slot, in order: `Failed`, or an empty `Digests` item, further ones, and `SnapshotEnd` or
-    /// `Failed`. `TooOld` means that later records are flushed. Needs cluster version 5.
+    /// `Failed`. `TooOld` means that later records are flushed.
     ReadDigests { positions: Vec<(Slot, LogPosition)>, selection: ReadSelection },
 }
 
@@ -185,7 +185,7 @@ pub enum ReadError {
     /// Answered at once, in place of a fetch that would wait too long for the disk.
     #[error("the replica's disk has too many reads waiting")]
     Overloaded,
-    /// Replaces `Unreadable` in the answer to a bounded fetch, from cluster version 5.
+    /// Replaces `Unreadable` in the answer to a bounded fetch.
     #[error("the replica's contents differ from a peer's")]
     Disputed,
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
-use tercet_data::effect::{DigestBuilder, DigestScope, EffectClass, decode_effects};
+use tercet_data::effect::{DigestBuilder, EffectClass, decode_effects};
 use tercet_engine::fs::FileSystem;
 use tercet_log::message::{
     ReadClass, ReadItem, ReadOperation, ReadRequest, ReadSelection, ReadTarget,
@@ -47,13 +47,8 @@ impl<F: FileSystem> StorageNode<F> {
     }
 
     /// Returns `None` if the replica cannot serve the slot. `pace` is called with the bytes read.
-    pub fn compute_digest(
-        &self,
-        slot: Slot,
-        scope: DigestScope,
-        pace: &mut dyn FnMut(usize),
-    ) -> Option<SlotDigest> {
-        let mut builder = DigestBuilder::new(scope, 0..=u64::MAX);
+    pub fn compute_digest(&self, slot: Slot, pace: &mut dyn FnMut(usize)) -> Option<SlotDigest> {
+        let mut builder = DigestBuilder::new(0..=u64::MAX);
         let (mut buckets, mut snapshot_lsn) = (BTreeMap::<u8, u64>::new(), None);
         let target = ReadTarget { slot, owner_epoch: None, min_lsn: 0 };
         let commit_lsn = self.lock_replica().admit_read(&target).ok()?;
@@ -180,8 +175,7 @@ mod tests {
         let newer = create_node(&[("cold", "1"), ("hot", "1"), ("hot", "2")]);
         for (cold_value, expected) in [("1", true), ("wrong", false)] {
             let older = create_node(&[("cold", cold_value), ("hot", "1")]);
-            let digests = [&newer, &older]
-                .map(|node| node.compute_digest(0, DigestScope::Complete, &mut drop).unwrap());
+            let digests = [&newer, &older].map(|node| node.compute_digest(0, &mut drop).unwrap());
             assert_eq!(newer.compare_digests(0, digests.clone()), Some(expected));
             assert_eq!(older.compare_digests(0, digests), None);
         }
@@ -192,11 +186,8 @@ mod tests {
         for (peer_values, expected) in
             [(["b", "b"], true), (["b", "a"], false), (["b", "c"], false)]
         {
-            let compute_digest = |value| {
-                create_node(&[("key", value)])
-                    .compute_digest(0, DigestScope::Complete, &mut drop)
-                    .unwrap()
-            };
+            let compute_digest =
+                |value| create_node(&[("key", value)]).compute_digest(0, &mut drop).unwrap();
             let node = create_node(&[("key", "a")]);
             let peers = (compute_digest(peer_values[0]), Some(compute_digest(peer_values[1])));
             assert_eq!(node.resolve_difference(0, &compute_digest("a"), peers), expected);

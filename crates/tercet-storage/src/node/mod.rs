@@ -29,7 +29,6 @@ use parking_lot::{Mutex, MutexGuard};
 pub use recovery::RecoveredDisk;
 use tercet_cluster::{StorageReport, Topology};
 use tercet_data::KeyHasher;
-pub use tercet_data::effect::DigestScope;
 use tercet_engine::fs::FileSystem;
 use tercet_engine::{Engine, EngineConfig, RecordFile, StagedSnapshot};
 use tercet_log::durable::LogState;
@@ -39,7 +38,6 @@ use tercet_log::replica::{
     ReplicaRole, ReplicaStatus,
 };
 use tercet_log::{NodeId, SlotRange, Time};
-use tercet_wire::ClusterVersion;
 pub use verified_scan::PeerReader;
 pub use volatile_mark::{MarkStore, VolatileMark};
 
@@ -209,10 +207,8 @@ impl<F: FileSystem> StorageNode<F> {
         if replica.check_boot_count(topology.get_min_boot_count(self.id)).is_err() {
             return;
         }
-        if topology.get_cluster_version() >= ClusterVersion(5) {
-            replica.enable_record_limit();
-            replica.enable_witness_log_reads();
-        }
+        replica.enable_record_limit();
+        replica.enable_witness_log_reads();
         replica.set_lost_nodes(lost_nodes.map(|(&id, _)| id).collect());
         replica.handle_topology(&hostings, down_nodes, now);
     }

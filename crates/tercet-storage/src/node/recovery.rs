@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tercet_cluster::{
-    ClusterId, DiskInventory, REPLICA_RECOVERY_VERSION, StorageRegistration, Topology,
-};
+use tercet_cluster::{ClusterId, DiskInventory, StorageRegistration, Topology};
 use tercet_engine::fs::{FileSystem, read_checked_file};
 use tercet_engine::{Engine, EngineError, LogWriter, Result, is_engine_file};
 use tercet_log::durable::LogState;
@@ -134,14 +132,8 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
             }
             let description = format!(
                 "the controllers have lost changes: slot {slot} has epoch {promised_epoch} on this \
-                 disk, but {epoch} in their topology"
+                 disk, but {epoch} in their topology; start the controller that has the newest disk"
             );
-            anyhow::ensure!(
-                topology.get_cluster_version() < REPLICA_RECOVERY_VERSION,
-                "{description}"
-            );
-            let description =
-                format!("{description}; start the controller that has the newest disk");
             anyhow::ensure!(
                 last_lsn == 0 || placement.is_some_and(|placement| placement.is_hosted_by(id)),
                 "{description}. They do not know that the slot has moved here, and its former \

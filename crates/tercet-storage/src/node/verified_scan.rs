@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use tercet_data::effect::{DigestBuilder, DigestScope, compute_name_digest, decode_effects};
+use tercet_data::effect::{DigestBuilder, compute_name_digest, decode_effects};
 use tercet_data::{EffectError, KeyHasher};
 use tercet_engine::fs::FileSystem;
 use tercet_engine::{ScanRequest, Scanner};
@@ -64,7 +64,7 @@ impl ItemDigester {
             Some(_) => selection.range.first..=selection.range.last,
             None => 0..=u64::MAX,
         };
-        let builder = DigestBuilder::new(DigestScope::Complete, member_range);
+        let builder = DigestBuilder::new(member_range);
         let unnamed_key_hash = selection.key.as_ref().map(|key| hasher.hash_key(key));
         Self {
             builder,

@@ -16,7 +16,6 @@ use tercet_log::Time;
 use tercet_log::message::{Fragment, ReplicaMessage, WriterMessage};
 use tercet_log::replica::ConnectionId;
 use tercet_net::{Connection, Receiver, Sender};
-use tercet_wire::ClusterVersion;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -142,10 +141,8 @@ pub(super) async fn serve_connection(
     connection: Connection,
 ) -> anyhow::Result<()> {
     let (reply_sender, replies) = mpsc::channel(MAX_QUEUED_REPLIES);
-    if server.network.get_cluster_version() >= ClusterVersion(5) {
-        let boot_count = server.node.lock_replica().mark().boot_count;
-        reply_sender.try_send(ReplicaMessage::BootCount(boot_count))?;
-    }
+    let boot_count = server.node.lock_replica().mark().boot_count;
+    reply_sender.try_send(ReplicaMessage::BootCount(boot_count))?;
     // The greeting shows that this thread is not blocked by the disk.
     reply_sender.try_send(ReplicaMessage::DiskFull(server.node.lock_replica().is_disk_full()))?;
     server.append.reply_queues.lock().insert(id, reply_sender);

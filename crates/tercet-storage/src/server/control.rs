@@ -12,7 +12,6 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::{Server, scrub};
-use crate::node::DigestScope;
 
 const PEER_POLL_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -20,15 +19,13 @@ pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Variants are encoded by index: add new ones at the end.
 #[derive(Serialize, Deserialize)]
 pub(super) enum ControlRequest {
-    /// Answered by an `Option<SlotDigest>`.
+    /// No supported release sends this. It keeps the indexes of the other variants.
     ComputeDigest(Slot),
     /// Answered, once the append thread is running, by whether any slot lacks records.
     CheckLag,
-    /// Like `ComputeDigest`, with [`DigestScope::Complete`]. Since cluster version 5. A node other than
-    /// the named one closes the connection.
+    /// Answered by an `Option<SlotDigest>`. A node other than the named one closes the connection.
     ComputeCompleteDigest(Slot, NodeId),
     /// The sender has found a difference, which the recipient must check too. It has no answer.
-    /// Since cluster version 5.
     VerifySlot(Slot),
 }
 
@@ -58,14 +55,12 @@ pub(super) async fn serve_connection(
             ControlRequest::ComputeCompleteDigest(_, node) if node != server.node.id() => {
                 anyhow::bail!("the digest was requested of storage node {node}");
             }
-            request @ (ControlRequest::ComputeDigest(slot)
-            | ControlRequest::ComputeCompleteDigest(slot, _)) => {
-                let scope = match request {
-                    ControlRequest::ComputeDigest(_) => DigestScope::WithoutConsumers,
-                    _ => DigestScope::Complete,
-                };
+            ControlRequest::ComputeDigest(_) => {
+                anyhow::bail!("ComputeDigest is no longer supported")
+            }
+            ControlRequest::ComputeCompleteDigest(slot, _) => {
                 let server = server.clone();
-                let task = spawn_blocking(move || scrub::compute_digest(&server, slot, scope));
+                let task = spawn_blocking(move || scrub::compute_digest(&server, slot));
                 connection.send(&task.await?).await?;
             }
             ControlRequest::VerifySlot(slot) => _ = server.suspect_slots.lock().insert(slot),

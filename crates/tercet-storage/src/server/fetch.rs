@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slab::Slab;
-use tercet_cluster::CONFIRMED_READ_VERSION;
 use tercet_engine::fs::{LocalFileSystem, ReadQueue};
 use tercet_engine::{Fetch, Pacer};
 use tercet_log::Time;
@@ -139,11 +138,7 @@ impl FetchTask {
                 }
                 Ok(None) => self.spawn_blocking_fetch(job),
                 // Admission reads nothing, so it fails in this way only for a disputed slot.
-                Err(ReadError::Unreadable)
-                    if self.server.network.get_cluster_version() >= CONFIRMED_READ_VERSION =>
-                {
-                    send_error(job, ReadError::Disputed)
-                }
+                Err(ReadError::Unreadable) => send_error(job, ReadError::Disputed),
                 Err(error) => send_error(job, error),
             }
         }

@@ -7,7 +7,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tercet_cluster::CONFIRMED_READ_VERSION;
 use tercet_engine::Pacer;
 use tercet_engine::fs::count_slow_reads;
 use tercet_log::message::{ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse};
@@ -167,18 +166,12 @@ fn serve_stream(server: Arc<Server>, request: &ReadRequest, responses: mpsc::Sen
         }
     });
     let mut peers = PeerStreams::new(&server, class, pacer.clone());
-    let needs_peers = server.network.get_cluster_version() >= CONFIRMED_READ_VERSION;
-    server.node.serve_paced_read(
-        request,
-        pacer,
-        needs_peers.then_some(&mut peers),
-        &mut |response| {
-            let result =
-                responses.blocking_send(ReadResponse { is_disk_slow: is_disk_slow(), ..response });
-            *last_send_time.lock() = Instant::now();
-            result.map_or(ControlFlow::Break(()), ControlFlow::Continue)
-        },
-    );
+    server.node.serve_paced_read(request, pacer, Some(&mut peers), &mut |response| {
+        let result =
+            responses.blocking_send(ReadResponse { is_disk_slow: is_disk_slow(), ..response });
+        *last_send_time.lock() = Instant::now();
+        result.map_or(ControlFlow::Break(()), ControlFlow::Continue)
+    });
 }
 
 async fn send_responses(

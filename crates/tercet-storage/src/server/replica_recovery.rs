@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tercet_cluster::{ControllerError, REPLICA_RECOVERY_VERSION, Topology};
+use tercet_cluster::{ControllerError, Topology};
 use tercet_controller_client::ControllerClient;
 use tercet_engine::fs::LocalFileSystem;
 use tercet_log::NodeId;
@@ -20,13 +20,13 @@ pub(super) async fn wait_for_valid_topology(
         let topology = topologies.borrow_and_update().clone();
         let Some(key) = topology.format_inventory_key(id) else {
             match disk.check_topology(id, &topology) {
-                Err(error) if topology.get_cluster_version() >= REPLICA_RECOVERY_VERSION => {
+                Err(error) => {
                     tracing::error!("{error}");
                     // Otherwise new epochs would hide the loss from the next start.
                     controller.start_replica_recovery().await?;
                     continue;
                 }
-                result => return result.map(|()| topology),
+                Ok(()) => return Ok(topology),
             }
         };
         disk.require_all_replicas();

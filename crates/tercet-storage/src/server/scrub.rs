@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use tercet_log::{NodeId, REPLICA_COUNT, Slot};
 use tercet_net::Connection;
-use tercet_wire::ClusterVersion;
 use tokio::time::{sleep, timeout};
 
 use super::Server;
 use super::control::ControlRequest;
-use crate::node::{DigestScope, SlotDigest};
+use crate::node::SlotDigest;
 use crate::scheduler::Flow;
 
 /// The peer computes at the scrub rate too, and may be verifying its blocks meanwhile.
@@ -21,13 +20,9 @@ const COMMIT_DELAY: Duration = Duration::from_millis(120);
 /// How often the slots that are disputed, or that a peer has named, are compared.
 pub(super) const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 
-pub(super) fn compute_digest(
-    server: &Server,
-    slot: Slot,
-    scope: DigestScope,
-) -> Option<SlotDigest> {
+pub(super) fn compute_digest(server: &Server, slot: Slot) -> Option<SlotDigest> {
     let pace = &mut |bytes| server.disk.pace_transfer(Flow::Scrub, bytes);
-    server.node.compute_digest(slot, scope, pace)
+    server.node.compute_digest(slot, pace)
 }
 
 /// Corrupt blocks are repaired through maintenance. Each node repairs only its own differing slots.
@@ -93,11 +88,7 @@ fn plan_comparisons(
             slots_by_peers.entry(peers).or_default().extend(range.iter().filter(&is_selected));
         }
     }
-    let scope = match topology.get_cluster_version() >= ClusterVersion(5) {
-        true => DigestScope::Complete,
-        false => DigestScope::WithoutConsumers,
-    };
-    let create_comparison = move |peers| Comparison { server, peers, scope, connection: None };
+    let create_comparison = move |peers| Comparison { server, peers, connection: None };
     slots_by_peers.into_iter().map(move |(peers, slots)| (create_comparison(peers), slots))
 }
 
@@ -105,7 +96,6 @@ fn plan_comparisons(
 struct Comparison<'a> {
     server: &'a Server,
     peers: [NodeId; 2],
-    scope: DigestScope,
     /// To the first peer.
     connection: Option<Connection>,
 }
@@ -115,7 +105,7 @@ impl Comparison<'_> {
     async fn compare_slot(&mut self, slot: Slot) -> io::Result<Option<bool>> {
         let (server, connection) = (self.server, self.connection.take());
         let mut connection = self.request_digest(self.peers[0], connection, slot).await?;
-        let local = compute_digest(server, slot, self.scope);
+        let local = compute_digest(server, slot);
         let remote: Option<SlotDigest> = timeout(DIGEST_TIMEOUT, connection.receive()).await??;
         self.connection = Some(connection);
         let Some(digests) = local.zip(remote).map(<[_; 2]>::from) else { return Ok(None) };
@@ -158,16 +148,13 @@ impl Comparison<'_> {
         connection: Option<Connection>,
         slot: Slot,
     ) -> io::Result<Connection> {
-        let request = match self.scope {
-            DigestScope::WithoutConsumers => ControlRequest::ComputeDigest(slot),
-            DigestScope::Complete => ControlRequest::ComputeCompleteDigest(slot, peer),
-        };
+        let request = ControlRequest::ComputeCompleteDigest(slot, peer);
         self.server.send_control_request(peer, connection, &request).await
     }
 
     /// Otherwise the replica that is wrong would be served until its own pass.
     async fn notify_peers(&self, slot: Slot) {
-        for peer in self.peers.into_iter().filter(|_| self.scope == DigestScope::Complete) {
+        for peer in self.peers {
             _ = self
                 .server
                 .send_control_request(peer, None, &ControlRequest::VerifySlot(slot))
