@@ -8,7 +8,7 @@ use tercet_resp::parse_integer;
 
 use crate::arguments::resolve_index_range;
 use crate::handlers::sorted_set::range::{RangeKind, count_range_members};
-use crate::{AclCategories, CommandSpec, KeyFlags};
+use crate::{AclCategories, CommandFlags, CommandSpec, KeyFlags};
 
 /// The unit of cost is about the time to copy a byte into new memory, so this is about 1 ms. A cost
 /// also bounds the length of a write's reply.
@@ -148,10 +148,10 @@ impl CommandSpec {
         }
     }
 
-    /// Whether this is a write that is known to return no stored data, however much it costs.
+    /// Whether this is not a read, and is known to return no stored data, however much it costs.
     pub fn has_short_reply(&self, arguments: &[&[u8]]) -> bool {
         match self.extent {
-            _ if !self.is_write() => false,
+            _ if self.flags.contains(CommandFlags::READONLY) => false,
             Extent::SetOptions => !arguments[3..].iter().any(|option| is_keyword(option, "get")),
             Extent::AllKeys => {
                 self.name.ends_with("store")

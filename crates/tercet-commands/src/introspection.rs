@@ -273,7 +273,10 @@ fn write_key_spec(reply: &mut ReplyWriter, key_spec: &KeySpec) {
             (build_keyword(keyword, start), build_range(0, 1, 0))
         }
         KeyLocator::Streams(start) => (build_keyword("STREAMS", start), build_range(-1, 1, 2)),
-        KeyLocator::SortDestination | KeyLocator::SortPatterns | KeyLocator::Migrate => {
+        KeyLocator::SortDestination
+        | KeyLocator::SortPatterns
+        | KeyLocator::Migrate
+        | KeyLocator::Conditions => {
             (build_step("unknown", Vec::new()), build_step("unknown", Vec::new()))
         }
     };

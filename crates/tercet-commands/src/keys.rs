@@ -1,11 +1,11 @@
 //! Extraction of a command's keys and slot from its arguments.
 
-use std::iter::StepBy;
 use std::ops::Range;
 
 use tercet_resp::{hash_slot, parse_integer};
 
 use crate::arguments::check_length;
+use crate::handlers::exec_conditions::{Condition, parse_conditions};
 use crate::{CommandError, CommandResult, CommandSpec, KeyFlags};
 
 pub const MAX_COLLECTION_KEY_BYTES: usize = 4096;
@@ -34,6 +34,8 @@ pub(crate) enum KeyLocator {
     SortPatterns,
     /// Argument 3 of MIGRATE or, if that is empty, the arguments after `KEYS`.
     Migrate,
+    /// The key of each condition of EXEC.
+    Conditions,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -44,14 +46,19 @@ pub(crate) struct KeySpec {
 
 impl KeyLocator {
     /// Returns no index if `arguments` is malformed, which the handler reports.
-    fn find_indexes(self, arguments: &[&[u8]]) -> StepBy<Range<usize>> {
-        let step = match self {
-            Self::Range { step, .. } => step,
-            Self::CountedPairs(_) => 2,
-            _ => 1,
-        };
+    fn find_indexes(self, arguments: &[&[u8]]) -> impl Iterator<Item = usize> {
         let range = self.find_range(arguments).filter(|range| range.end <= arguments.len());
-        range.unwrap_or_default().step_by(step)
+        let mut range = range.unwrap_or_default();
+        std::iter::from_fn(move || {
+            let index = range.next()?;
+            range.start += match self {
+                Self::Range { step, .. } => step - 1,
+                Self::CountedPairs(_) => 1,
+                Self::Conditions => Condition::parse(&arguments[index - 1..])?.count_words() - 1,
+                _ => 0,
+            };
+            Some(index)
+        })
     }
 
     fn find_range(self, arguments: &[&[u8]]) -> Option<Range<usize>> {
@@ -82,6 +89,7 @@ impl KeyLocator {
                 (find_option(arguments, 2, "STORE", &operand_counts).last()? + 1, 1)
             }
             Self::SortPatterns => return None,
+            Self::Conditions => return parse_conditions(arguments).map(|_| 2..arguments.len()),
             Self::Migrate if !arguments[3].is_empty() => (3, 1),
             Self::Migrate => {
                 let index =

@@ -37,6 +37,7 @@ pub use error::{CommandError, CommandResult};
 pub use events::{EventClasses, EventSink, KeyspaceEvent};
 pub use flags::{AclCategories, CommandFlags, KeyFlags};
 pub use glob::{check_glob, get_literal_prefix, matches_glob};
+pub use handlers::exec_conditions::{EXEC_CONDITIONS, make_abort_error};
 pub use handlers::scan::ScanOptions;
 pub use keys::MAX_COLLECTION_KEY_BYTES;
 pub use lookup::{find_command, get_all_commands, resolve_command};

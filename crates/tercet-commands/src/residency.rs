@@ -4,6 +4,7 @@ use tercet_data::ScoreChange;
 
 use crate::CommandSpec;
 use crate::arguments::{is_keyword, parse_double};
+use crate::handlers::exec_conditions::parse_conditions;
 
 /// The part of a key that a command reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +46,8 @@ pub(crate) enum Residency {
     WholeKey,
     /// `WholeKey`, for a command that first looks up the member in argument 2.
     WholeKeyByMember,
+    /// `WholeKey` for the conditions of EXEC that compare a value, and `Metadata` for the others.
+    Conditions,
 }
 
 impl CommandSpec {
@@ -129,6 +132,13 @@ impl CommandSpec {
                         key,
                         if is_destination { Requirement::Metadata } else { Requirement::WholeKey },
                     );
+                }
+            }
+            Residency::Conditions => {
+                for condition in parse_conditions(arguments).into_iter().flatten() {
+                    let requirement =
+                        condition.value.map_or(Requirement::Metadata, |_| Requirement::WholeKey);
+                    visit(condition.key, requirement);
                 }
             }
             Residency::Metadata => {

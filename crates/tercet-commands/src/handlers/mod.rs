@@ -4,6 +4,7 @@ pub(crate) mod bitfield;
 pub(crate) mod bitmap;
 pub(crate) mod conditional_string;
 pub(crate) mod dump;
+pub(crate) mod exec_conditions;
 pub(crate) mod expiry;
 pub(crate) mod geo;
 pub(crate) mod hash;

@@ -4,7 +4,8 @@ use super::{
     Group, define_container, define_help, define_refused, define_server, define_stateless,
 };
 use crate::introspection;
-use crate::keys::KeyLocator::{Counted, Migrate, Range};
+use crate::keys::KeyLocator::{Conditions, Counted, Migrate, Range};
+use crate::residency::Residency;
 
 const USE_REBALANCE: &str = "The controller assigns slots: use `tercet rebalance`.";
 const USE_DRAIN: &str = "Use `tercet drain` to move a node's slots, and a signal to stop it.";
@@ -307,7 +308,7 @@ pub(super) fn define_groups() -> Vec<Group> {
         ]),
         ("transactions", vec![
             define_server("discard", 1, "noscript loading stale fast allow_busy @transaction", Discard),
-            define_server("exec", 1, "noscript loading stale skip_slowlog @transaction", Exec),
+            define_server("exec", -1, "noscript loading stale skip_slowlog no_mandatory_keys @transaction", Exec).with_keys(Conditions, "RO access").with_residency(Residency::Conditions).with_difference("Also accepts the [conditions](#conditional-transactions) of Valkey 9.2."),
             define_server("multi", 1, "noscript loading stale fast allow_busy @transaction", Multi),
             define_server("unwatch", 1, "noscript loading stale fast allow_busy @transaction", Unwatch),
             define_server("watch", -2, "noscript loading stale fast allow_busy @transaction", Watch).with_keys(Range { first: 1, last: -1, step: 1 }, "RO"),

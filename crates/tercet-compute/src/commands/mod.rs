@@ -10,6 +10,7 @@ mod context;
 mod cross_slot;
 mod data_command;
 mod diagnostics;
+mod exec_conditions;
 mod fence;
 mod info;
 mod keyless;
@@ -26,10 +27,12 @@ use tercet_commands::{CommandError, CommandResult, CommandSpec, ServerCommand};
 use tercet_resp::hash_slot;
 use tercet_scripting::Invocation;
 
+pub(crate) use tercet_commands::make_abort_error;
+
 pub(crate) use self::context::ServerContext;
 pub(crate) use self::cross_slot::Aggregation;
 pub(crate) use self::fence::Fence;
-pub(crate) use self::transaction::{QueuedTransaction, Watches, make_abort_error, queue_command};
+pub(crate) use self::transaction::{QueuedTransaction, Watches, queue_command};
 use crate::clients::Origin;
 use crate::clients::describe_client;
 use crate::diagnostics::quote_argument;

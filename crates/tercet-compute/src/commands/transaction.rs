@@ -12,7 +12,7 @@ use tercet_log::Slot;
 
 use super::script_host::HANDOFF_TIME_LIMIT;
 use super::side_effects::is_irreversible;
-use super::{Origin, ServerContext, make_coded_error};
+use super::{Origin, ServerContext, make_abort_error, make_coded_error};
 use crate::commit_dependency::CommitDependency;
 use crate::execution::Execution;
 use crate::execution::make_unserved_error;
@@ -30,6 +30,9 @@ const UNREGISTER_BATCH_SIZE: usize = 1024;
 #[derive(Default)]
 pub(crate) struct QueuedTransaction {
     pub commands: Vec<OwnedCommand>,
+    /// The arguments of EXEC, once it has been dispatched with any.
+    pub conditions: Option<OwnedCommand>,
+    pub has_cross_slot_conditions: bool,
     pub size_bytes: u64,
     pub access: Access,
     pub scope: Option<SlotScope>,
@@ -39,6 +42,15 @@ pub(crate) struct QueuedTransaction {
 }
 
 impl QueuedTransaction {
+    /// The slot of the keys of the commands and the conditions, if there are any.
+    pub fn find_slot(&self) -> CommandResult<Option<Slot>> {
+        let commands = self.commands.iter().chain(&self.conditions);
+        let mut slots = commands.filter_map(|command| command.slot);
+        let slot = slots.next();
+        let is_one_slot = !self.has_cross_slot_conditions && slots.all(|other| Some(other) == slot);
+        is_one_slot.then_some(slot).ok_or(CommandError::CrossSlot)
+    }
+
     /// The transaction's slot, if `error` says that it is not served.
     pub fn find_unserved_slot(&self, error: &CommandError) -> Option<Slot> {
         let SlotScope::One(slot) = self.scope? else { return None };
@@ -139,13 +151,6 @@ impl SessionState {
                 None => self.client.get_profile().repeats_queued_commands_singly,
             }
     }
-}
-
-/// The reply to an EXEC that is rejected with `error`.
-pub(crate) fn make_abort_error(error: &CommandError) -> CommandError {
-    let message = error.to_string();
-    let reason = message.strip_prefix("ERR ").unwrap_or(&message);
-    make_coded_error(format!("EXECABORT Transaction discarded because of: {reason}"))
 }
 
 impl ServerContext<'_> {
@@ -279,7 +284,7 @@ impl ServerContext<'_> {
         Ok(())
     }
 
-    /// Returns whether every watched key was unchanged, so that the commands were executed.
+    /// Returns whether every watched key was unchanged, so that the reply has been written.
     async fn attempt_transaction(
         &mut self,
         transaction: &QueuedTransaction,
@@ -289,6 +294,11 @@ impl ServerContext<'_> {
             return Ok(false);
         }
         let _scripts = self.resolve_queued_scripts(&transaction.commands)?;
+        if let Some(conditions) = &transaction.conditions
+            && !Box::pin(self.evaluate_conditions(conditions)).await?
+        {
+            return Ok(true);
+        }
         // `attach_script_slot` needs them, if no slot is attached so far.
         self.session.watches = watches.take();
         let result = self.execute_queued_commands(&transaction.commands).await;
@@ -302,10 +312,7 @@ impl ServerContext<'_> {
         transaction: &QueuedTransaction,
         watches: Option<&Watches>,
     ) -> CommandResult<bool> {
-        let slot = transaction.commands.iter().find_map(|command| command.slot);
-        if transaction.commands.iter().any(|command| command.slot.or(slot) != slot) {
-            return Err(CommandError::CrossSlot);
-        }
+        let (slot, conditions) = (transaction.find_slot()?, transaction.conditions.as_slice());
         if transaction.has_error {
             let message = "EXECABORT Transaction discarded because of previous errors.";
             return Err(make_coded_error(message));
@@ -331,7 +338,8 @@ impl ServerContext<'_> {
         }
         let Some(watches) = watches else {
             if let Some(slot) = slot {
-                self.attach_slot(slot, transaction.access, &[&transaction.commands]).await?;
+                self.attach_slot(slot, transaction.access, &[&transaction.commands, conditions])
+                    .await?;
                 if transaction.access != Access::Read {
                     self.session.admit_unwatched_transaction(slot)?;
                 }
@@ -353,7 +361,7 @@ impl ServerContext<'_> {
                 }
             }
             let Some(slot) = slot else { return Ok(!watches.flag.load(Relaxed)) };
-            let commands = [&transaction.commands[..], &watches.commands];
+            let commands = [&transaction.commands, conditions, &watches.commands];
             self.attach_slot(slot, transaction.access, &commands).await?;
             if let Some(is_unchanged) = self.try_validate_watches(slot, watches) {
                 return Ok(is_unchanged);

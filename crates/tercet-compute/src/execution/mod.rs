@@ -325,7 +325,9 @@ impl Execution {
             has_relative_deadline = context.has_relative_deadline.get();
             let mut missed_keys = context.missed_keys;
             internal_error = context.internal_error.map(Box::new);
-            if !spec.is_write() && !matches!(outcome, Outcome::ReplyTooLarge { .. }) {
+            if spec.flags.contains(CommandFlags::READONLY)
+                && !matches!(outcome, Outcome::ReplyTooLarge { .. })
+            {
                 lookup_counts = (transaction.hit_count(), transaction.miss_count());
             }
             missed_keys.extend(transaction.take_missed_key());

@@ -41,7 +41,7 @@ pub(super) fn check_requirements<'a>(
     spec.visit_requirements(arguments, |key, mut requirement| {
         // WATCH needs no more, and a script's commands state their own requirements. A script that
         // declares a string, list or stream is expected to use its value.
-        if let Handler::Server(command) = spec.handler {
+        if let (Handler::Server(command), Requirement::WholeKey) = (spec.handler, requirement) {
             let has_members = || table.get_value_type(key).is_none_or(ValueType::has_members);
             let is_sufficient = matches!(command, ServerCommand::Watch) || has_members();
             requirement = if is_sufficient { Requirement::Metadata } else { Requirement::WholeKey };

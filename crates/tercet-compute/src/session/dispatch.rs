@@ -195,6 +195,13 @@ impl Batch {
             {
                 None
             }
+            // Its keys are routed with those of the queued commands.
+            Handler::Server(ServerCommand::Exec) => {
+                if let Some(transaction) = &mut state.transaction {
+                    transaction.set_conditions(arguments, self.input.as_ref());
+                }
+                None
+            }
             _ => spec.get_slot(arguments).or_else(|_| state.admit_cross_slot_command(spec))?,
         };
         slot.inspect(|&slot| state.record_request_slot(slot));

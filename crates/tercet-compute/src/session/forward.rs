@@ -250,15 +250,13 @@ impl SessionState {
     /// The slot of the open transaction, if a tunnel can carry it.
     fn find_transaction_slot(&self) -> Option<Slot> {
         let transaction = self.transaction.as_ref()?;
-        let slot = transaction.commands.iter().find_map(|command| command.slot)?;
+        let slot = transaction.find_slot().ok()??;
         let is_forwardable = !transaction.has_error
             && transaction.size_bytes <= MAX_INLINE_COST as u64
             && !self.node.slots.is_served(slot)
             && !self.refusals.contains(SlotScope::One(slot))
-            && (transaction.commands.iter()).all(|command| {
-                command.slot.is_none_or(|other| other == slot)
-                    && self.is_forwardable_in_transaction(command.spec, command.slot)
-            });
+            && (transaction.commands.iter())
+                .all(|command| self.is_forwardable_in_transaction(command.spec, command.slot));
         (is_forwardable && self.may_forward_transaction(slot)).then_some(slot)
     }
 
@@ -454,11 +452,8 @@ impl SessionState {
 
     fn take_transaction_pipeline(&mut self, request_length: usize, later_input: &[u8]) -> Decision {
         let transaction = self.take_transaction().expect("MULTI is open");
+        let slot = transaction.find_slot().ok().flatten().expect("`find_route` has checked it");
         let (commands, is_write) = (transaction.commands, transaction.access != Access::Read);
-        let slot = commands
-            .iter()
-            .find_map(|command| command.slot)
-            .expect("`find_route` has checked the commands");
         let topology = self.node.controller.get_topology();
         let owner = self.node.find_owner(&topology, slot);
         let Some(owner) = owner.filter(|_| !self.would_split_pipeline(slot, later_input, false))
@@ -471,7 +466,10 @@ impl SessionState {
         let encoded = pipeline.add_command(owner, slot, is_write, commands.len() + 2, None);
         encode_request(encoded, &["MULTI"]);
         commands.iter().for_each(|command| encode_request(encoded, &command.get_arguments()));
-        encode_request(encoded, &["EXEC"]);
+        match transaction.conditions {
+            Some(conditions) => encode_request(encoded, &conditions.get_arguments()),
+            None => encode_request(encoded, &["EXEC"]),
+        }
         Decision::Forward(pipeline, request_length)
     }
 }

@@ -116,7 +116,8 @@ fn command_docs_has_the_arguments_of_redis() {
 fn compare_command_metadata(subcommand: &str, parse_reply: fn(&[u8]) -> Option<Vec<Value>>) {
     let requests: Vec<_> = get_all_commands()
         .iter()
-        .filter(|spec| !spec.is_refused)
+        // The conditions of EXEC change its arity, flags and keys. No reference server has them.
+        .filter(|spec| !spec.is_refused && spec.name != "exec")
         .map(|spec| Request::new(&["COMMAND", subcommand, spec.name]))
         .collect();
     let batch = Batch { hash_tag: "", protocol: Protocol::Resp3, requests: &requests };

@@ -9,7 +9,7 @@ use crate::uncommitted_writes::resume_storage;
 
 /// Sends `setup`, pauses the storage nodes, and sends `requests`. Repeats that until `command`
 /// executes before the lease ends, and returns the last reply.
-fn call_without_replicas(setup: &str, requests: &str, command: &str) -> Value {
+pub fn call_without_replicas(setup: &str, requests: &str, command: &str) -> Value {
     let cluster = start_single_node();
     wait_for_value("an execution within the lease", DEFAULT_TIMEOUT, || {
         let [mut client, mut observer] = [(); 2].map(|()| Client::connect_to_first(&cluster));

@@ -3,6 +3,7 @@
 mod blocking;
 mod bus_proxy;
 mod client_memory;
+mod conditional_exec;
 mod confirmation;
 mod cross_slot;
 mod disconnection;

@@ -12,7 +12,7 @@ const KEY_COUNT: usize = 2000;
 const VALUE_BYTES: usize = 10_000;
 
 /// Returns a node whose keys `{t}0`, `{t}1`, ... are ten times the size of its memory.
-fn start_with_evicted_keys() -> (Cluster, Client) {
+pub fn start_with_evicted_keys() -> (Cluster, Client) {
     let mut cluster = start_single_node();
     let mut client = Client::connect_to_first(&cluster);
     let format_command = |index| format!("SET {{t}}{index} {index:_<VALUE_BYTES$}\n");

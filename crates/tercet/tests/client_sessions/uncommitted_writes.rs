@@ -6,7 +6,7 @@ use crate::support::{Client, configure_single_node, start_single_node};
 
 /// Pauses two storage nodes, and sends `INCR k` on a new connection. Repeats that until the write
 /// executes before the lease ends. The committed value of `k` is 0.
-fn start_uncommitted_increment(cluster: &Cluster) -> Client {
+pub fn start_uncommitted_increment(cluster: &Cluster) -> Client {
     loop {
         let [mut writer, mut observer] = [(); 2].map(|()| Client::connect_to_first(cluster));
         writer.wait_for_reply("SET k 0", "+OK");
