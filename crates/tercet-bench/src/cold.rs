@@ -9,7 +9,7 @@ use tercet_testkit::Role;
 
 use crate::experiment::{Experiment, System};
 use crate::report::Report;
-use crate::resources::sum_usage;
+use crate::resources::{find_block_device, sum_usage};
 use crate::testbed::{FaultKind, FaultTargets, ScheduleResult, TercetCluster, Testbed};
 
 /// Restarts the compute nodes, so that no value is resident.
@@ -57,11 +57,8 @@ pub(crate) fn measure_round(
 
 /// Returns the reads that the block device of `directory` has completed, for all processes.
 fn count_device_reads(directory: &Path) -> anyhow::Result<u64> {
-    let device = rustix::fs::stat(directory)?.st_dev;
-    let path =
-        format!("/sys/dev/block/{}:{}/stat", rustix::fs::major(device), rustix::fs::minor(device));
-    let stat = std::fs::read_to_string(&path)
-        .with_context(|| format!("cannot read {path}; TMPDIR must be on a block device"))?;
+    let path = find_block_device(directory)?.join("stat");
+    let stat = std::fs::read_to_string(&path)?;
     let first_field = stat.split_whitespace().next().unwrap_or_default();
-    first_field.parse().with_context(|| format!("{path} does not start with a count"))
+    first_field.parse().with_context(|| format!("{path:?} does not start with a count"))
 }

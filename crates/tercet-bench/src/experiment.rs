@@ -15,6 +15,7 @@ use crate::phase::{PhaseStart, summarize_phases};
 use crate::recovery::measure_recovery;
 use crate::report::Report;
 use crate::resources::read_usage;
+use crate::scaling::Limits;
 use crate::takeover::{LogTail, WrittenTail, write_ballast};
 use crate::takeover_steps::measure_steps;
 use crate::testbed::{
@@ -97,6 +98,12 @@ pub struct Experiment {
     #[arg(long = "fault", value_name = "FAULT")]
     pub faults: Vec<Fault>,
 
+    /// Start as many compute nodes again, at this time from the end of the warm-up. It is reported
+    /// like a fault that affects all slots
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(conflicts_with_all = ["faults", "rounds"])]
+    pub double_compute_nodes: Option<Duration>,
+
     /// Measurements on each cluster. Between them, the faults end and the cluster recovers
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     pub rounds: u32,
@@ -163,6 +170,9 @@ pub struct Experiment {
     pub log_tail_members: u32,
 
     #[command(flatten)]
+    pub limits: Limits,
+
+    #[command(flatten)]
     pub workload: WorkloadConfig,
 
     #[command(flatten)]
@@ -186,6 +196,9 @@ impl Experiment {
 
     /// Starts a cluster, preloads it, and returns the report of each round.
     pub fn run(&self, system: System) -> anyhow::Result<Vec<Report>> {
+        if self.limits.scale_down.get() > 1 {
+            return self.scale_down().run(system);
+        }
         if system != System::Tercet {
             let mut testbed = self.start_testbed(system)?;
             self.preload(system, &*testbed)?;
@@ -217,8 +230,11 @@ impl Experiment {
             if self.cold {
                 cold::restart_compute_nodes(testbed)?;
             }
+            self.workload.log_in_players(&testbed.get_endpoint(), &self.load)?;
             let successor_wait =
                 self.wait_for_successors.then(|| testbed.wait_for_successors()).transpose()?;
+            let _limited_processes =
+                self.get_read_limit().map(|limit| testbed.limit_reads(limit)).transpose()?;
             let (mut report, schedule) = match (&tail, self.random_pauses) {
                 (Some(tail), _) => tail.measure_round(self, testbed),
                 (_, Some(duration)) => random_pauses::measure_round(self, testbed, duration),
@@ -283,6 +299,9 @@ impl Experiment {
             // Placement by load would move the data away before the fault, or count as a takeover.
             builder = builder.env("TERCET_BALANCE_BY", "slots");
         }
+        if let Some(size_bytes) = self.get_max_memory_bytes() {
+            builder = builder.env("TERCET_MAX_MEMORY", size_bytes);
+        }
         for variable in &self.environment {
             let (name, value) = variable
                 .split_once('=')
@@ -326,7 +345,7 @@ impl Experiment {
         let mut load = self.load.clone();
         let is_durable_peer = matches!(system.get_peer(), Some((_, Replication::Durable)));
         load.waitaof = is_durable_peer.then_some(load.waitaof.unwrap_or(WaitAof::Pipelined));
-        if !self.faults.is_empty() || self.random_pauses.is_some() {
+        if !self.faults.is_empty() || self.random_pauses.or(self.double_compute_nodes).is_some() {
             load.timeout.get_or_insert(FAULT_RUN_TIMEOUT);
         }
         let endpoint = testbed.get_endpoint();
@@ -369,6 +388,12 @@ impl Experiment {
                     first_fault.get_or_insert((start_time.elapsed(), SystemTime::now()));
                     Ok(())
                 })?;
+            if let Some(offset) = self.double_compute_nodes {
+                std::thread::sleep((start_time + offset).saturating_duration_since(Instant::now()));
+                run.mark_affected(&endpoint.read_slot_map()?, &endpoint.addresses);
+                first_fault = Some((start_time.elapsed(), SystemTime::now()));
+                testbed.double_compute_nodes()?;
+            }
             let mut report = Report { label: system.get_name(), ..join_thread(generator)? };
             report.phases = summarize_phases(&self.phases, &report);
             for thread in background_threads {

@@ -20,6 +20,7 @@ mod random_pauses;
 pub mod recovery;
 pub mod report;
 pub mod resources;
+mod scaling;
 pub mod statistics;
 pub mod suite;
 mod takeover;

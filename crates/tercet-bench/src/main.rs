@@ -41,7 +41,7 @@ enum Command {
         #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
         repeat: u64,
         #[command(flatten)]
-        experiment: Experiment,
+        experiment: Box<Experiment>,
     },
     /// Write a workload's data set to a running cluster, overwriting its keys
     Preload(Target),

@@ -1,8 +1,10 @@
 //! CPU time, memory and disk traffic of server processes, from `/proc`.
 
 use std::collections::{BTreeMap, HashMap};
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
+use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -87,6 +89,14 @@ pub(crate) fn read_usage(pid: u32) -> Option<Usage> {
         disk_write_bytes: get_io_counter("write_bytes: ").unwrap_or(0),
         is_disk_unavailable: io.is_empty(),
     })
+}
+
+/// Returns the sysfs directory of the block device that holds `path`.
+pub(crate) fn find_block_device(path: &Path) -> anyhow::Result<PathBuf> {
+    let device = rustix::fs::stat(path)?.st_dev;
+    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+    std::fs::canonicalize(format!("/sys/dev/block/{major}:{minor}"))
+        .with_context(|| format!("{path:?} is not on a block device; set TMPDIR"))
 }
 
 /// The machine's CPU time since boot, in clock ticks.

@@ -25,6 +25,20 @@ pub(super) const RECOVERY_CASES: &[Case] = &[
     ("random-pauses", ALONE, "--random-pauses 100ms --packet-loss 1 --rate 300000 --duration 30m"),
 ];
 
+#[rustfmt::skip]
+pub(super) const POPULATION_CASES: &[Case] = &[
+    ("crash-3000", ALONE, "--fault kill:owner-0@5s --disk-iops 3000"),
+    ("silent-machine-3000", ALONE, "--fault pause:owner-0@5s --disk-iops 3000"),
+    ("silent-zone-3000", ALONE, "--fault pause:leader-zone@5s --disk-iops 3000"),
+    ("doubling-3000", ALONE, "--double-compute-nodes 5s --disk-iops 3000"),
+    ("crash-16000", ALONE, "--fault kill:owner-0@5s --disk-iops 16000 --disk-bandwidth 1GB"),
+    ("silent-zone-16000", ALONE, "--fault pause:leader-zone@5s --disk-iops 16000 --disk-bandwidth 1GB"),
+    ("doubling-16000", ALONE, "--double-compute-nodes 5s --disk-iops 16000 --disk-bandwidth 1GB"),
+    ("quarter-crash", ALONE, "--fault kill:owner-0@5s --disk-iops 3000 --memory-percent 25"),
+    ("quarter-silent-zone", ALONE, "--fault pause:leader-zone@5s --disk-iops 3000 --memory-percent 25"),
+    ("quarter-doubling", ALONE, "--double-compute-nodes 5s --disk-iops 3000 --memory-percent 25"),
+];
+
 macro_rules! with_string_reads {
     ($flags:literal) => {
         concat!(

@@ -9,7 +9,8 @@ use anyhow::ensure;
 use clap::ValueEnum;
 
 use self::cases::{
-    COLD_CASES, Case, LATENCY_CASES, MEMORY_CASES, RECOVERY_CASES, TAKEOVER_CASES, THROUGHPUT_CASES,
+    COLD_CASES, Case, LATENCY_CASES, MEMORY_CASES, POPULATION_CASES, RECOVERY_CASES,
+    TAKEOVER_CASES, THROUGHPUT_CASES,
 };
 use crate::experiment::{Experiment, System};
 use crate::plot::{draw_bars, draw_series};
@@ -20,6 +21,8 @@ use crate::resources::sum_usage;
 enum Suite {
     /// Recovery time and collateral after a crash or a silent failure, and stability without one
     Recovery,
+    /// The same with large players, of whom a tenth are online, and with limited disks
+    Population,
     /// Latency, disk reads and CPU time while data is not resident
     Cold,
     /// Unavailability after each kind of failure, by data size and log tail
@@ -85,6 +88,14 @@ impl SuiteConfig {
                 Suite::Recovery => self.run_cases(
                     "--rate 250000 --duration 65s --threads 8 --pin-threads --wait-for-successors",
                     RECOVERY_CASES,
+                    &mut add_result,
+                ),
+                Suite::Population => self.run_cases(
+                    // One replica set of a cluster with 60 compute and 30 storage nodes.
+                    "--population --players 3000000 --rate 150000 --scale-down 20 \
+                     --storage-nodes 3 --compute-threads 1 --leaderboard-members 100000 \
+                     --threads 2 --no-busy-poll --duration 65s --wait-for-successors",
+                    POPULATION_CASES,
                     &mut add_result,
                 ),
                 Suite::Cold => self.run_cases(
@@ -171,7 +182,7 @@ impl SuiteConfig {
         let path = self.output_directory.join(format!("{:?}.svg", self.suite).to_lowercase());
         write_json(&path.with_extension("json"), &reports)?;
         match self.suite {
-            Suite::Recovery => draw_bars(
+            Suite::Recovery | Suite::Population => draw_bars(
                 reports,
                 "recovery time, seconds",
                 |report| report.measurements.get("recovery s").copied().unwrap_or(0.0),

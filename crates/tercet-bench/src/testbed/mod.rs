@@ -6,6 +6,7 @@ mod packet_loss;
 mod peer;
 mod process_tree;
 mod proxy;
+mod read_limit;
 mod tercet;
 
 use std::ops::Range;
@@ -18,6 +19,7 @@ pub use self::fault::{Fault, FaultKind, FaultTargets};
 pub(crate) use self::packet_loss::{run_in_network_namespace, start_packet_loss};
 pub use self::peer::{PeerCluster, PeerConfig, Replication};
 pub(crate) use self::process_tree::signal_process_trees;
+pub use self::read_limit::ReadLimit;
 pub use self::tercet::{TercetCluster, TercetConfig, sum_metric};
 use crate::generator::Endpoint;
 use crate::resources::ProcessMonitor;
@@ -46,6 +48,11 @@ pub trait Testbed: Send {
             self.get_nodes().iter().position(|node| node.address == owner.address)
         });
         index.with_context(|| format!("slot {slot} has no owner"))
+    }
+
+    /// Starts one more compute node beside each.
+    fn double_compute_nodes(&mut self) -> anyhow::Result<()> {
+        anyhow::bail!("only Tercet supports --double-compute-nodes")
     }
 
     /// Returns the log of each Tercet node.

@@ -14,6 +14,7 @@ use tercet_testkit::{Cluster, ClusterBuilder, DEFAULT_TIMEOUT, Node, NodeIndex, 
 
 use super::disk::{LoopDisk, damage_files, empty_directory, list_files, replace_directory};
 use super::proxy::{Proxy, ProxyConfig};
+use super::read_limit::{LimitedProcess, ReadLimit};
 use super::{
     Fault, FaultKind, FaultTargets, PRIVATE_HOST, PUBLIC_HOST, Testbed, signal_process_trees,
 };
@@ -252,6 +253,14 @@ impl TercetCluster {
         Ok(())
     }
 
+    /// Limits the running storage processes until the result is dropped.
+    pub(crate) fn limit_reads(&self, limit: ReadLimit) -> anyhow::Result<Vec<LimitedProcess>> {
+        let directories = self.get_data_directories(&self.cluster.find_nodes(Role::Storage));
+        (directories.iter())
+            .map(|(index, path)| LimitedProcess::new(self.cluster.node(*index).pid, path, limit))
+            .collect()
+    }
+
     /// Returns how much of the storage nodes' files is in the page cache.
     pub fn count_cached_bytes(&self) -> anyhow::Result<u64> {
         let mut command = Command::new("fincore");
@@ -413,6 +422,15 @@ impl Testbed for TercetCluster {
 
     fn get_monitor(&self) -> ProcessMonitor {
         self.monitor.clone()
+    }
+
+    fn double_compute_nodes(&mut self) -> anyhow::Result<()> {
+        for index in self.cluster.find_nodes(Role::Compute) {
+            let zone = self.cluster.node(index).zone.clone();
+            self.cluster.add_node(Role::Compute, &zone);
+        }
+        self.register_processes();
+        Ok(())
     }
 
     fn read_logs(&self) -> Vec<String> {

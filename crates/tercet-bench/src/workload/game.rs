@@ -36,6 +36,7 @@ pub(super) enum PlayerAction {
     GetItem(u32),
     GetItems([u32; HMGET_FIELD_COUNT]),
     GetInventory,
+    GetBalance,
     SetSession { sequence: u32, is_ordered: bool },
     RenewSession,
     SetItem { item: u32, increment: i64 },
@@ -97,6 +98,62 @@ impl Game {
         Some(self.sessions.get(self.players.get_rank(player))?.lock().unwrap())
     }
 
+    pub fn generate_for_player(&self, player: u32, rng: &mut SmallRng) -> (Operation, Routing) {
+        use LeaderboardAction::*;
+        let item = rng.random_range(0..ITEM_COUNT);
+        let increment = RESIDUE_MODULUS * rng.random_range(1..=100);
+        let percentile = rng.random_range(0..100);
+        // Selects evenly among the two or three commands of a row.
+        let variant: usize = rng.random_range(0..6);
+        let mut routing = Routing::new(get_player_slot(player), percentile >= 80);
+        let action = match (percentile, variant) {
+            (..45, _) => self.start_session_read(player),
+            (45..68, 0..2) => PlayerAction::GetItem(item),
+            (45..68, 2..4) => {
+                PlayerAction::GetItems(std::array::from_fn(|_| rng.random_range(0..ITEM_COUNT)))
+            }
+            (45..68, _) => PlayerAction::GetInventory,
+            (68..80, _) => {
+                let action = [GetRank, GetScore, GetTop(rng.random_range(10..=100))][variant / 2];
+                return self.route_to_leaderboard(player, action, rng);
+            }
+            (80..90, 0..3) => self.start_session_write(player),
+            (80..90, _) => PlayerAction::RenewSession,
+            (90..95, _) => {
+                return self.route_to_leaderboard(player, Increment(increment), rng);
+            }
+            (95..98, 0..3) => PlayerAction::SetItem { item, increment },
+            (95..98, _) => PlayerAction::IncrementItem { item, increment },
+            (98.., _) => {
+                let method = [
+                    PurchaseMethod::Multi,
+                    PurchaseMethod::Watch { balance: 0 },
+                    PurchaseMethod::Script,
+                ][variant / 2];
+                if let PurchaseMethod::Watch { .. } = method {
+                    routing.round = Round::First;
+                }
+                PlayerAction::Purchase {
+                    method,
+                    price: rng.random_range(1..=100),
+                    receipt_id: rng.random(),
+                }
+            }
+        };
+        (Operation::Player(player, action), routing)
+    }
+
+    /// Returns a read of each key of `player`.
+    pub fn create_reads(&self, player: u32) -> [Operation; 3] {
+        [self.start_session_read(player), PlayerAction::GetInventory, PlayerAction::GetBalance]
+            .map(|action| Operation::Player(player, action))
+    }
+
+    fn start_session_read(&self, player: u32) -> PlayerAction {
+        let min_sequence = self.lock_session(player).map_or(0, |writes| writes.min_sequence);
+        PlayerAction::GetSession { min_sequence }
+    }
+
     fn start_session_write(&self, player: u32) -> PlayerAction {
         let Some(mut writes) = self.lock_session(player) else {
             return PlayerAction::SetSession { sequence: 1, is_ordered: false };
@@ -151,6 +208,7 @@ impl Game {
                 send(&[b"HMGET", inventory_key, first, second, third, fourth]);
             }
             PlayerAction::GetInventory => send(&[b"HGETALL", inventory_key]),
+            PlayerAction::GetBalance => send(&[b"GET", &format_balance_key(player)]),
             PlayerAction::SetSession { sequence, .. } => {
                 let version = SessionVersion { generator_id: self.generator_id, sequence };
                 self.data.encode_session_write(player, version, output);
@@ -255,6 +313,9 @@ impl Game {
                 }
                 Some(())
             }
+            PlayerAction::GetBalance => {
+                require((0..=INITIAL_BALANCE).contains(&replies.read_integer()?))
+            }
             PlayerAction::RenewSession => require(replies.read_integer()? == 1),
             PlayerAction::SetItem { .. } => require(replies.read_integer()? == 0),
             PlayerAction::Purchase { ref mut method, .. } if round == Round::First => {
@@ -303,53 +364,7 @@ impl Workload for Game {
     }
 
     fn generate(&self, rng: &mut SmallRng) -> Option<(Operation, Routing)> {
-        use LeaderboardAction::*;
-        let player = self.players.sample(rng);
-        let item = rng.random_range(0..ITEM_COUNT);
-        let increment = RESIDUE_MODULUS * rng.random_range(1..=100);
-        let percentile = rng.random_range(0..100);
-        // Selects evenly among the two or three commands of a row.
-        let variant: usize = rng.random_range(0..6);
-        let mut routing = Routing::new(get_player_slot(player), percentile >= 80);
-        let action = match (percentile, variant) {
-            (..45, _) => {
-                let min_sequence =
-                    self.lock_session(player).map_or(0, |writes| writes.min_sequence);
-                PlayerAction::GetSession { min_sequence }
-            }
-            (45..68, 0..2) => PlayerAction::GetItem(item),
-            (45..68, 2..4) => {
-                PlayerAction::GetItems(std::array::from_fn(|_| rng.random_range(0..ITEM_COUNT)))
-            }
-            (45..68, _) => PlayerAction::GetInventory,
-            (68..80, _) => {
-                let action = [GetRank, GetScore, GetTop(rng.random_range(10..=100))][variant / 2];
-                return Some(self.route_to_leaderboard(player, action, rng));
-            }
-            (80..90, 0..3) => self.start_session_write(player),
-            (80..90, _) => PlayerAction::RenewSession,
-            (90..95, _) => {
-                return Some(self.route_to_leaderboard(player, Increment(increment), rng));
-            }
-            (95..98, 0..3) => PlayerAction::SetItem { item, increment },
-            (95..98, _) => PlayerAction::IncrementItem { item, increment },
-            (98.., _) => {
-                let method = [
-                    PurchaseMethod::Multi,
-                    PurchaseMethod::Watch { balance: 0 },
-                    PurchaseMethod::Script,
-                ][variant / 2];
-                if let PurchaseMethod::Watch { .. } = method {
-                    routing.round = Round::First;
-                }
-                PlayerAction::Purchase {
-                    method,
-                    price: rng.random_range(1..=100),
-                    receipt_id: rng.random(),
-                }
-            }
-        };
-        Some((Operation::Player(player, action), routing))
+        Some(self.generate_for_player(self.players.sample(rng), rng))
     }
 
     fn encode(&self, operation: &Operation, round: Round, output: &mut Vec<u8>) -> usize {

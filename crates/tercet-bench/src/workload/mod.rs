@@ -2,6 +2,7 @@
 
 mod game;
 mod game_data;
+mod population;
 mod preload;
 mod template;
 mod text;
@@ -16,6 +17,7 @@ use tercet_resp::{Frame, parse_frame, parse_integer};
 
 use self::game::Game;
 use self::game_data::GameData;
+use self::population::{Population, PopulationConfig};
 use self::template::Templates;
 use crate::generator::{Endpoint, LoadConfig, Run};
 use crate::report::Report;
@@ -141,7 +143,7 @@ impl IndexDistribution {
     }
 }
 
-/// The `game` workload, or command templates if there is a `--command`.
+/// The `game` workload, unless there is `--population` or a `--command`.
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Workload")]
 pub struct WorkloadConfig {
@@ -189,11 +191,17 @@ pub struct WorkloadConfig {
     /// Bytes in <value> and <random>
     #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(..=512 << 20))]
     pub value_size: u32,
+
+    #[command(flatten)]
+    pub population: PopulationConfig,
 }
 
 impl WorkloadConfig {
     /// Writes the data set. Only the thread count of `load` applies.
     pub fn preload(&self, endpoint: &Endpoint, load: &LoadConfig) -> anyhow::Result<()> {
+        if self.population.population {
+            return Population::preload(self, endpoint, load);
+        }
         if self.commands.is_empty() {
             return preload::write_data_set(endpoint, load, &GameData::new(self));
         }
@@ -202,17 +210,30 @@ impl WorkloadConfig {
         })
     }
 
-    /// Returns the size of the preloaded `game` data, or else of each key with one value.
+    /// Returns the size of the preloaded players and leaderboards, or else of each key with one value.
     pub fn count_live_bytes(&self) -> u64 {
         if self.commands.is_empty() {
-            return GameData::new(self).count_live_bytes();
+            let player_bytes =
+                u64::from(self.population.population) * self.population.count_player_bytes();
+            return GameData::new(self).count_live_bytes()
+                + u64::from(self.players.get()) * player_bytes;
         }
         let key_length = self.commands.iter().find_map(|text| template::measure_key(self, text));
         u64::from(self.keys.get()) * (key_length.unwrap_or(0) as u64 + u64::from(self.value_size))
     }
 
+    /// Uses the keys that a run of `population` would have used recently.
+    pub fn log_in_players(&self, endpoint: &Endpoint, load: &LoadConfig) -> anyhow::Result<()> {
+        if !self.population.population {
+            return Ok(());
+        }
+        Population::new(self, endpoint)?.log_in_players(endpoint, load)
+    }
+
     pub fn measure(&self, run: &Run) -> anyhow::Result<Report> {
-        let report = if self.commands.is_empty() {
+        let report = if self.population.population {
+            run.execute(&Population::new(self, run.endpoint)?)?
+        } else if self.commands.is_empty() {
             run.execute(&Game::new(self, run.endpoint)?)?
         } else {
             run.execute(&Templates::new(self, run.endpoint)?)?

@@ -16,11 +16,15 @@ use crate::part::Part;
 /// The number of members that one command adds to a collection.
 pub(super) const MEMBERS_PER_COMMAND: u32 = 100;
 
-/// A numbered sequence of independent write commands.
+/// A numbered sequence of independent commands.
 pub(super) trait DataSet: Sync {
     fn get_command_count(&self) -> u64;
     fn get_slot(&self, command_index: u64) -> u16;
     fn encode_command(&self, command_index: u64, output: &mut Vec<u8>);
+
+    fn get_pipeline_depth(&self) -> usize {
+        256
+    }
 }
 
 impl<D: DataSet> DataSet for (&D, Part) {
@@ -79,13 +83,14 @@ pub(super) fn write_data_set(
     load: &LoadConfig,
     data_set: &impl DataSet,
 ) -> anyhow::Result<()> {
+    let pipeline = data_set.get_pipeline_depth().try_into()?;
     let data_set = &(data_set, load.preload_part);
     let config = LoadConfig {
         rate: 0,
         duration: Duration::from_hours(24),
         warmup: Duration::ZERO,
         connections: const { NonZeroUsize::new(32).unwrap() },
-        pipeline: const { NonZeroUsize::new(256).unwrap() },
+        pipeline,
         timeout: Some(Duration::from_secs(30)),
         no_busy_poll: true,
         waitaof: None,

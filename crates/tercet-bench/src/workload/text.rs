@@ -34,7 +34,7 @@ pub(super) fn hash_pair(seed: u64, first: u32, second: u32) -> u64 {
     xxh3_64_with_seed(&(u64::from(first) << 32 | u64::from(second)).to_le_bytes(), seed)
 }
 
-/// Incompressible bytes. A value is a slice of the pool, so checking it is one comparison.
+/// Random bytes. A value is a slice of the pool, so checking it is one comparison.
 pub(super) struct ValuePool(Vec<u8>);
 
 impl ValuePool {
@@ -42,6 +42,13 @@ impl ValuePool {
         let mut bytes = vec![0; POOL_BYTES + max_value_length];
         Xoshiro256PlusPlus::seed_from_u64(seed).fill_bytes(&mut bytes);
         Self(bytes)
+    }
+
+    /// Half of its bytes are zeros, in runs that a compressor removes.
+    pub fn new_compressible(seed: u64, max_value_length: usize) -> Self {
+        let mut pool = Self::new(seed, max_value_length);
+        pool.0.chunks_mut(64).step_by(2).for_each(|chunk| chunk.fill(0));
+        pool
     }
 
     pub fn get_value(&self, hash: u64, length: usize) -> &[u8] {

@@ -81,6 +81,43 @@ fn each_kind_of_damage_is_a_wrong_answer() {
 }
 
 #[test]
+fn damage_to_each_key_of_an_online_player_is_a_wrong_answer() {
+    let (server, endpoint) = start_server(&[]);
+    let experiment = parse_experiment("--population --players 1 --rate 2000");
+    let count_wrong_answers =
+        || measure_endpoint(&experiment, &endpoint).unwrap().summary.wrong_answer_count;
+    for key in ["{p0}:profile", "{p0}:friends", "{p0}:history", "{p0}:save"] {
+        experiment.workload.preload(&endpoint, &experiment.load).unwrap();
+        assert_eq!(count_wrong_answers(), 0, "an answer was wrong before {key} was deleted");
+        server.connect().call(["DEL", key]);
+        assert!(count_wrong_answers() > 0, "the deletion of {key} was not detected");
+    }
+}
+
+#[test]
+fn population_uses_only_the_players_that_are_online() {
+    let (server, endpoint) = start_server(&[]);
+    let count_read_profiles = |session_length| {
+        let flags = format!("--population --session-length {session_length} --rate 10000");
+        let experiment = parse_experiment(&flags);
+        experiment.workload.preload(&endpoint, &experiment.load).unwrap();
+        let mut connection = server.connect();
+        connection.call(["CONFIG", "SET", "maxmemory-policy", "allkeys-lfu"]);
+        let mut read_frequencies = || {
+            let read_frequency = |player| {
+                connection.call(["OBJECT", "FREQ", &format!("{{p{player}}}:profile")]).as_integer()
+            };
+            Vec::from_iter((0..500).map(read_frequency))
+        };
+        let old_frequencies = read_frequencies();
+        assert_no_failures(&measure_endpoint(&experiment, &endpoint).unwrap());
+        read_frequencies().iter().zip(old_frequencies).filter(|(new, old)| **new > *old).count()
+    };
+    let [long_count, short_count] = ["1000d", "1s"].map(count_read_profiles);
+    assert!((25..=51).contains(&long_count) && short_count > 51, "{long_count}, {short_count}");
+}
+
+#[test]
 fn templates_are_preloaded_and_checked_with_a_password() {
     let (server, mut endpoint) = start_server(&[]);
     let mut connection = server.connect();

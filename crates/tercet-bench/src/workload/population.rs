@@ -1,0 +1,395 @@
+//! The `population` workload: large players, of whom only those that are online are used.
+//!
+//! A player has the keys of `game` and four more. The online players are a window that moves over
+//! the ring of all players by the wall clock, so consecutive and concurrent runs agree on it.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, SystemTime};
+
+use bytesize::ByteSize;
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use tercet_resp::encode_request;
+
+use super::game::{self, Game};
+use super::game_data::{GameData, format_member, get_player_slot};
+use super::preload::{DataSet, write_data_set};
+use super::text::{Text, ValuePool, format_integer, format_name, hash_pair};
+use super::{Replies, Round, Routing, Workload, WorkloadConfig, require};
+use crate::generator::{Endpoint, LoadConfig};
+
+const FRIEND_COUNT: u32 = 100;
+const HISTORY_ENTRY_COUNT: u32 = 100;
+const HISTORY_PAGE_LENGTH: u32 = 10;
+const SAVE_PAGE_BYTES: usize = 1000;
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "The population workload")]
+pub struct PopulationConfig {
+    /// Give each player of game four more keys, and use only the players that are online
+    #[arg(long, conflicts_with = "commands")]
+    pub population: bool,
+
+    /// Percentage of the players that are online
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u8).range(1..=100))]
+    pub online_percent: u8,
+
+    /// Time from a player's login to the logout
+    #[arg(long, default_value = "30m", value_parser = parse_session_length)]
+    pub session_length: Duration,
+
+    /// Size of a player's profile, a string that is never written
+    #[arg(long, default_value = "4kB")]
+    pub profile_size: ByteSize,
+
+    /// Size of a player's history, a list of 100 entries that is never written
+    #[arg(long, default_value = "20kB")]
+    pub history_size: ByteSize,
+
+    /// Size of a player's saved game, a string that a logout replaces
+    #[arg(long, default_value = "40kB")]
+    pub save_size: ByteSize,
+}
+
+fn parse_session_length(text: &str) -> anyhow::Result<Duration> {
+    let length = humantime::parse_duration(text)?;
+    anyhow::ensure!(length >= Duration::from_secs(1), "expected at least 1s");
+    Ok(length)
+}
+
+impl PopulationConfig {
+    /// The size of the keys that a player has beside those of `game`.
+    pub(super) fn count_player_bytes(&self) -> u64 {
+        let friend_bytes = u64::from(FRIEND_COUNT) * format_member(0).len() as u64;
+        (self.profile_size + self.history_size + self.save_size).as_u64() + friend_bytes
+    }
+}
+
+/// The keys that a player has beside those of `game`. Their contents never change.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum KeyKind {
+    Profile,
+    Friends,
+    History,
+    Save,
+}
+
+const KEY_KINDS: [KeyKind; 4] =
+    [KeyKind::Profile, KeyKind::Friends, KeyKind::History, KeyKind::Save];
+
+fn format_key(player: u32, kind: KeyKind) -> Text {
+    let suffixes = ["}:profile", "}:friends", "}:history", "}:save"];
+    format_name("{p", player, 0, suffixes[kind as usize])
+}
+
+struct PopulationData {
+    seed: u64,
+    player_count: u32,
+    profile_bytes: usize,
+    history_entry_bytes: usize,
+    save_bytes: usize,
+    pool: ValuePool,
+}
+
+impl PopulationData {
+    fn new(config: &WorkloadConfig) -> Self {
+        let PopulationConfig { profile_size, history_size, save_size, .. } = config.population;
+        let sizes = [profile_size, history_size, save_size].map(|size| size.as_u64() as usize);
+        Self {
+            seed: config.seed,
+            player_count: config.players.get(),
+            profile_bytes: sizes[0],
+            history_entry_bytes: sizes[1] / HISTORY_ENTRY_COUNT as usize,
+            save_bytes: sizes[2],
+            pool: ValuePool::new_compressible(config.seed, sizes.into_iter().fold(0, usize::max)),
+        }
+    }
+
+    fn get_profile(&self, player: u32) -> &[u8] {
+        self.pool.get_value(hash_pair(self.seed, player, u32::MAX), self.profile_bytes)
+    }
+
+    fn get_save(&self, player: u32) -> &[u8] {
+        self.pool.get_value(hash_pair(self.seed, player, u32::MAX - 1), self.save_bytes)
+    }
+
+    fn get_history_entry(&self, player: u32, index: u32) -> &[u8] {
+        self.pool.get_value(hash_pair(self.seed, player, index), self.history_entry_bytes)
+    }
+
+    /// A player's friends are the players with every second of the following numbers.
+    fn get_friend(player: u32, distance: u32) -> Text {
+        format_member(player.wrapping_add(distance))
+    }
+
+    fn encode_write(&self, player: u32, kind: KeyKind, output: &mut Vec<u8>) {
+        let key = &format_key(player, kind);
+        let friends;
+        let arguments: Vec<&[u8]> = match kind {
+            KeyKind::Profile => vec![b"SET", key, self.get_profile(player)],
+            KeyKind::Save => vec![b"SET", key, self.get_save(player)],
+            KeyKind::Friends => {
+                let get_friend = |index| Self::get_friend(player, 2 * index);
+                friends = Vec::from_iter((0..FRIEND_COUNT).map(get_friend));
+                [&b"SADD"[..], key].into_iter().chain(friends.iter().map(|text| &**text)).collect()
+            }
+            KeyKind::History => {
+                let entries =
+                    (0..HISTORY_ENTRY_COUNT).map(|index| self.get_history_entry(player, index));
+                [&b"RPUSH"[..], key].into_iter().chain(entries).collect()
+            }
+        };
+        encode_request(output, &arguments);
+    }
+
+    /// `position` selects the part of the key that is read.
+    fn encode_read(&self, player: u32, kind: KeyKind, position: u32, output: &mut Vec<u8>) {
+        let key = &format_key(player, kind);
+        let mut encode_range = |command: &[u8], range: std::ops::Range<usize>| {
+            let [first, last] = &[range.start, range.end.saturating_sub(1)].map(format_integer);
+            encode_request::<&[u8]>(output, &[command, key, first, last]);
+        };
+        match kind {
+            KeyKind::History => encode_range(b"LRANGE", Self::get_history_page(position)),
+            KeyKind::Save => encode_range(b"GETRANGE", self.get_save_page(position)),
+            KeyKind::Profile => encode_request::<&[u8]>(output, &[b"GET", key]),
+            KeyKind::Friends => {
+                let friend = Self::get_friend(player, position % (2 * FRIEND_COUNT));
+                encode_request::<&[u8]>(output, &[b"SISMEMBER", key, &friend]);
+            }
+        }
+    }
+
+    fn check_read(
+        &self,
+        player: u32,
+        kind: KeyKind,
+        position: u32,
+        replies: &mut Replies,
+    ) -> Option<()> {
+        match kind {
+            KeyKind::Profile => require(replies.read_string()? == self.get_profile(player)),
+            KeyKind::Friends => require(replies.read_integer()? == i64::from(1 - position % 2)),
+            KeyKind::Save => require(
+                replies.read_string()? == &self.get_save(player)[self.get_save_page(position)],
+            ),
+            KeyKind::History => {
+                replies.expect_array(HISTORY_PAGE_LENGTH as usize)?;
+                Self::get_history_page(position).try_for_each(|index| {
+                    require(replies.read_string()? == self.get_history_entry(player, index as u32))
+                })
+            }
+        }
+    }
+
+    fn get_history_page(position: u32) -> std::ops::Range<usize> {
+        let start = (position % (HISTORY_ENTRY_COUNT - HISTORY_PAGE_LENGTH + 1)) as usize;
+        start..start + HISTORY_PAGE_LENGTH as usize
+    }
+
+    fn get_save_page(&self, position: u32) -> std::ops::Range<usize> {
+        let start = position as usize % self.save_bytes.max(1);
+        start..self.save_bytes.min(start + SAVE_PAGE_BYTES)
+    }
+}
+
+/// Repeating the preload lengthens the histories, of which only the first entries are read.
+impl DataSet for PopulationData {
+    fn get_command_count(&self) -> u64 {
+        KEY_KINDS.len() as u64 * u64::from(self.player_count)
+    }
+
+    fn get_slot(&self, command_index: u64) -> u16 {
+        get_player_slot((command_index / KEY_KINDS.len() as u64) as u32)
+    }
+
+    fn encode_command(&self, command_index: u64, output: &mut Vec<u8>) {
+        let kind_count = KEY_KINDS.len() as u64;
+        let kind = KEY_KINDS[(command_index % kind_count) as usize];
+        self.encode_write((command_index / kind_count) as u32, kind, output);
+    }
+
+    fn get_pipeline_depth(&self) -> usize {
+        16
+    }
+}
+
+/// Sessions are numbered in the order of their logins since the Unix epoch.
+#[derive(Clone, Copy)]
+struct Sessions {
+    player_count: u64,
+    online_count: u64,
+    length: Duration,
+}
+
+impl Sessions {
+    fn new(config: &WorkloadConfig) -> Self {
+        let player_count = u64::from(config.players.get());
+        let online_count =
+            (player_count * u64::from(config.population.online_percent)).div_ceil(100);
+        Self { player_count, online_count, length: config.population.session_length }
+    }
+
+    /// The number of the first session that has not started.
+    fn count_started(self) -> u64 {
+        let time = SystemTime::UNIX_EPOCH.elapsed().expect("the clock is after 1970");
+        (time.as_millis() * u128::from(self.online_count) / self.length.as_millis()) as u64
+    }
+
+    fn get_player(self, session: u64) -> u32 {
+        (session % self.player_count) as u32
+    }
+}
+
+#[derive(Debug)]
+pub(super) enum Operation {
+    Game(game::Operation),
+    Read { player: u32, kind: KeyKind, position: u32 },
+    Login { player: u32, game_reads: [game::Operation; 3] },
+    Logout { player: u32 },
+}
+
+pub(super) struct Population {
+    game: Game,
+    data: PopulationData,
+    sessions: Sessions,
+    login_count: AtomicU64,
+    /// Counts the sessions that have ended, plus the number of online players.
+    logout_count: AtomicU64,
+}
+
+impl Population {
+    pub fn new(config: &WorkloadConfig, endpoint: &Endpoint) -> anyhow::Result<Self> {
+        let (game, sessions) = (Game::new(config, endpoint)?, Sessions::new(config));
+        let [login_count, logout_count] = [sessions.count_started(); 2].map(AtomicU64::new);
+        Ok(Self { game, data: PopulationData::new(config), sessions, login_count, logout_count })
+    }
+
+    pub fn preload(
+        config: &WorkloadConfig,
+        endpoint: &Endpoint,
+        load: &LoadConfig,
+    ) -> anyhow::Result<()> {
+        write_data_set(endpoint, load, &GameData::new(config))?;
+        write_data_set(endpoint, load, &PopulationData::new(config))
+    }
+
+    /// Reads all keys of the online players, as their logins would have.
+    pub fn log_in_players(&self, endpoint: &Endpoint, load: &LoadConfig) -> anyhow::Result<()> {
+        let first_session = self.sessions.count_started() - self.sessions.online_count;
+        write_data_set(endpoint, load, &Logins { population: self, first_session })
+    }
+
+    fn create_login(&self, player: u32) -> Operation {
+        Operation::Login { player, game_reads: self.game.create_reads(player) }
+    }
+}
+
+/// Returns the old value of `counter`, if it was below `limit` and has been incremented.
+fn increment_below(counter: &AtomicU64, limit: u64) -> Option<u64> {
+    counter.fetch_update(Relaxed, Relaxed, |count| (count < limit).then_some(count + 1)).ok()
+}
+
+impl Workload for Population {
+    type Operation = Operation;
+
+    fn get_scripts(&self) -> Vec<String> {
+        self.game.get_scripts()
+    }
+
+    fn generate(&self, rng: &mut SmallRng) -> Option<(Operation, Routing)> {
+        let Self { sessions, login_count, logout_count, .. } = self;
+        let route = |player, is_write| Routing::new(get_player_slot(player), is_write);
+        if let Some(count) = increment_below(logout_count, login_count.load(Relaxed)) {
+            let player = sessions.get_player(count - sessions.online_count);
+            return Some((Operation::Logout { player }, route(player, true)));
+        }
+        if let Some(session) = increment_below(login_count, sessions.count_started()) {
+            let player = sessions.get_player(session);
+            return Some((self.create_login(player), route(player, false)));
+        }
+        let age = rng.random_range(1..=sessions.online_count);
+        let player = sessions.get_player(login_count.load(Relaxed) - age);
+        let kind = match rng.random_range(0..100) {
+            ..60 => {
+                let (operation, routing) = self.game.generate_for_player(player, rng);
+                return Some((Operation::Game(operation), routing));
+            }
+            60..75 => KeyKind::Profile,
+            75..85 => KeyKind::Friends,
+            85..93 => KeyKind::History,
+            93.. => KeyKind::Save,
+        };
+        Some((Operation::Read { player, kind, position: rng.random() }, route(player, false)))
+    }
+
+    fn encode(&self, operation: &Operation, round: Round, output: &mut Vec<u8>) -> usize {
+        match *operation {
+            Operation::Game(ref operation) => return self.game.encode(operation, round, output),
+            Operation::Read { player, kind, position } => {
+                self.data.encode_read(player, kind, position, output)
+            }
+            Operation::Logout { player } => self.data.encode_write(player, KeyKind::Save, output),
+            Operation::Login { player, ref game_reads } => {
+                game_reads.iter().for_each(|read| _ = self.game.encode(read, round, output));
+                KEY_KINDS.iter().for_each(|&kind| self.data.encode_read(player, kind, 0, output));
+                return game_reads.len() + KEY_KINDS.len();
+            }
+        }
+        1
+    }
+
+    fn check(&self, operation: &mut Operation, round: Round, replies: &mut Replies) -> Option<()> {
+        match *operation {
+            Operation::Game(ref mut operation) => self.game.check(operation, round, replies),
+            Operation::Read { player, kind, position } => {
+                self.data.check_read(player, kind, position, replies)
+            }
+            Operation::Logout { .. } => replies.expect_string("OK"),
+            Operation::Login { player, ref mut game_reads } => {
+                game_reads.iter_mut().try_for_each(|read| self.game.check(read, round, replies))?;
+                (KEY_KINDS.iter())
+                    .try_for_each(|&kind| self.data.check_read(player, kind, 0, replies))
+            }
+        }
+    }
+}
+
+/// The logins of the players that are online.
+struct Logins<'a> {
+    population: &'a Population,
+    first_session: u64,
+}
+
+impl Logins<'_> {
+    const KEY_COUNT: u64 = 7;
+
+    fn get_player(&self, command_index: u64) -> u32 {
+        self.population.sessions.get_player(self.first_session + command_index / Self::KEY_COUNT)
+    }
+}
+
+impl DataSet for Logins<'_> {
+    fn get_command_count(&self) -> u64 {
+        Self::KEY_COUNT * self.population.sessions.online_count
+    }
+
+    fn get_slot(&self, command_index: u64) -> u16 {
+        get_player_slot(self.get_player(command_index))
+    }
+
+    fn encode_command(&self, command_index: u64, output: &mut Vec<u8>) {
+        let (Population { game, data, .. }, player) =
+            (self.population, self.get_player(command_index));
+        let key_index = (command_index % Self::KEY_COUNT) as usize;
+        match key_index.checked_sub(KEY_KINDS.len()) {
+            None => data.encode_read(player, KEY_KINDS[key_index], 0, output),
+            Some(index) => _ = game.encode(&game.create_reads(player)[index], Round::Only, output),
+        }
+    }
+
+    fn get_pipeline_depth(&self) -> usize {
+        4
+    }
+}
