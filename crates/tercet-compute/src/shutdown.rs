@@ -1,16 +1,16 @@
 //! Hands the node's slots off before it exits.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tercet_cluster::ClientCommand;
-use tercet_controller_client::ControllerClient;
-use tercet_log::{Incarnation, NodeId};
 use tokio::signal::unix::Signal;
 use tokio::time::{sleep, timeout};
 
 use crate::clients::Client;
+use crate::metrics::check_readiness;
 use crate::node::{Node, has_slots};
 
 /// Covers a leader election.
@@ -39,8 +39,7 @@ pub(crate) async fn drain_on_signal(mut signal: Signal, node: &Node) {
 }
 
 async fn shut_down(node: &Node) {
-    let identity = (node.ownership.node_id, node.ownership.incarnation);
-    if let Err(reason) = drain_node(&node.controller, identity).await {
+    if let Err(reason) = drain_node(node).await {
         return tracing::warn!(reason, "exiting without a handoff");
     }
     tracing::info!("all slots are handed off");
@@ -81,24 +80,38 @@ async fn close_connections(node: &Node) {
     }
 }
 
-async fn drain_node(
-    controller: &ControllerClient,
-    (node, incarnation): (NodeId, Incarnation),
-) -> Result<(), &'static str> {
-    const UNREACHABLE: &str = "the controllers do not answer";
-    let command =
-        ClientCommand::SetDraining { node, incarnation: Some(incarnation), is_draining: true };
-    let result = timeout(CONTROLLER_TIMEOUT, controller.execute_command(command)).await;
-    result.or(Err(UNREACHABLE))?.or(Err("the node is not registered"))?;
+async fn drain_node(node: &Node) -> Result<(), &'static str> {
+    let (id, incarnation) = (node.ownership.node_id, Some(node.ownership.incarnation));
+    let command = ClientCommand::SetDraining { node: id, incarnation, is_draining: true };
+    let result = wait_for_controllers(node, node.controller.execute_command(command)).await?;
+    result.or(Err("the node is not registered"))?;
     loop {
-        let topology =
-            timeout(CONTROLLER_TIMEOUT, controller.read_topology()).await.or(Err(UNREACHABLE))?;
-        if !has_slots(&topology, node) {
+        let topology = wait_for_controllers(node, node.controller.read_topology()).await?;
+        if !has_slots(&topology, id) {
             return Ok(());
         }
         if topology.compute_nodes.values().all(|other| other.is_down || other.is_draining) {
             return Err("no other compute node can take the slots");
         }
         sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Waits for as long as the node serves slots: without the controllers, no node could take them over.
+async fn wait_for_controllers<T>(
+    node: &Node,
+    request: impl Future<Output = T>,
+) -> Result<T, &'static str> {
+    let mut request = pin!(request);
+    loop {
+        if let Ok(response) = timeout(CONTROLLER_TIMEOUT, &mut request).await {
+            return Ok(response);
+        }
+        if !has_slots(&node.controller.get_topology(), node.ownership.node_id)
+            || check_readiness(node, false).is_err()
+        {
+            return Err("the controllers do not answer, and this node serves no slots");
+        }
+        tracing::warn!("serving until the controllers answer; a second SIGTERM exits at once");
     }
 }

@@ -1,7 +1,7 @@
 //! Flags that roles and admin commands share.
 
 use std::io;
-use std::net::{IpAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 /// How to reach a cluster.
@@ -61,6 +61,31 @@ impl NodeConfig {
             )));
         }
         Ok(())
+    }
+
+    /// Fails if `listen_address` is on loopback although the cluster is not. Debian and Ubuntu map a
+    /// host's own name to 127.0.1.1, and the node would then own slots that no client can reach.
+    pub fn check_reachable(&self, listen_address: &str) -> io::Result<()> {
+        let get_host = |address: &str| address.rsplit_once(':').map(|(host, _)| host.to_owned());
+        // A proxy on this host can forward another address.
+        let is_intended = self.advertise.as_ref().is_some_and(|address| {
+            get_host(address) != get_host(listen_address) || address.parse::<SocketAddr>().is_ok()
+        });
+        let resolve_ip = |address: &str| Some(address.to_socket_addrs().ok()?.next()?.ip());
+        let Some(listen_ip) = resolve_ip(listen_address).filter(IpAddr::is_loopback) else {
+            return Ok(());
+        };
+        let is_remote = |address: &&String| {
+            resolve_ip(address).is_some_and(|ip| !ip.to_canonical().is_loopback())
+        };
+        match self.network.controllers.iter().filter(|_| !is_intended).find(is_remote) {
+            None => Ok(()),
+            Some(controller) => Err(io::Error::other(format!(
+                "{listen_address} is the loopback address {listen_ip} on this host, but the \
+                 controller {controller} is not on loopback, so other hosts could not connect: \
+                 correct /etc/hosts, or listen on another address and set --advertise"
+            ))),
+        }
     }
 }
 

@@ -4,20 +4,15 @@ use std::fs::{self, DirBuilder, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
-use tokio_rustls::rustls::crypto::aws_lc_rs;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::server::WebPkiClientVerifier;
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::{TlsFiles, WatchedTls};
 
 /// The name in every node certificate. Membership of the cluster is authenticated, not the host.
 pub(crate) const NODE_NAME: &str = "node.tercet.internal";
 
-const AUTHORITY_FILE: &str = "ca.pem";
+pub(crate) const AUTHORITY_FILE: &str = "ca.pem";
 const CERTIFICATE_FILE: &str = "node.pem";
 const KEY_FILE: &str = "node-key.pem";
 const PASSWORD_FILE: &str = "password";
@@ -25,28 +20,20 @@ const PASSWORD_FILE: &str = "password";
 type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
 pub(crate) struct Credentials {
-    pub connector: TlsConnector,
-    pub acceptor: TlsAcceptor,
+    pub tls: WatchedTls,
+    /// As it was at the start of the process.
     pub password: String,
 }
 
 impl Credentials {
     pub fn load(directory: &Path) -> io::Result<Self> {
-        let [authority_path, certificate_path, key_path, password_path] =
-            [AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE, PASSWORD_FILE]
-                .map(|name| directory.join(name));
-        let acceptor = load_tls_acceptor(&certificate_path, &key_path, Some(&authority_path))?;
-        let client_config = name_file_in_error(&key_path, || {
-            Ok(ClientConfig::builder_with_provider(acceptor.config().crypto_provider().clone())
-                .with_safe_default_protocol_versions()?
-                .with_root_certificates(load_authorities(&authority_path)?)
-                .with_client_auth_cert(
-                    load_certificates(&certificate_path)?,
-                    PrivateKeyDer::from_pem_slice(&read_pem_file(&key_path)?)?,
-                )?)
+        let tls = WatchedTls::start(TlsFiles {
+            certificate_path: directory.join(CERTIFICATE_FILE),
+            key_path: directory.join(KEY_FILE),
+            authority_path: Some(directory.join(AUTHORITY_FILE)),
+            is_mutual: true,
         })?;
-        let password = read_password_file(&password_path)?;
-        Ok(Self { connector: Arc::new(client_config).into(), acceptor, password })
+        Ok(Self { tls, password: read_password_file(&directory.join(PASSWORD_FILE))? })
     }
 }
 
@@ -60,63 +47,10 @@ pub fn read_password_file(path: &Path) -> io::Result<String> {
     })
 }
 
-/// With `client_authority_path`, callers must present a certificate that it has signed.
-pub fn load_tls_acceptor(
-    certificate_path: &Path,
-    key_path: &Path,
-    client_authority_path: Option<&Path>,
-) -> io::Result<TlsAcceptor> {
-    let provider = Arc::new(aws_lc_rs::default_provider());
-    let verifier = match client_authority_path {
-        Some(path) => {
-            WebPkiClientVerifier::builder_with_provider(load_authorities(path)?, provider.clone())
-                .build()
-                .map_err(io::Error::other)?
-        }
-        None => WebPkiClientVerifier::no_client_auth(),
-    };
-    let certificates = load_certificates(certificate_path)?;
-    let config = name_file_in_error(key_path, || {
-        Ok(ServerConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(verifier)
-            .with_single_cert(
-                certificates,
-                PrivateKeyDer::from_pem_slice(&read_pem_file(key_path)?)?,
-            )?)
-    })?;
-    Ok(Arc::new(config).into())
-}
-
-/// Puts each section on a new line. The parser skips one that follows a byte order mark, or that was
-/// appended to a file without a final newline.
-pub fn read_pem_file(path: &Path) -> io::Result<Vec<u8>> {
-    Ok(String::from_utf8_lossy(&fs::read(path)?)
-        .replace('\u{feff}', "")
-        .replace("----------BEGIN ", "-----\n-----BEGIN ")
-        .into_bytes())
-}
-
-fn load_certificates(path: &Path) -> io::Result<Vec<CertificateDer<'static>>> {
-    name_file_in_error(path, || {
-        let certificates: Vec<_> =
-            CertificateDer::pem_slice_iter(&read_pem_file(path)?).collect::<Result<_, _>>()?;
-        if certificates.is_empty() {
-            return Err("the file holds no PEM certificate".into());
-        }
-        Ok(certificates)
-    })
-}
-
-fn load_authorities(path: &Path) -> io::Result<Arc<RootCertStore>> {
-    let mut store = RootCertStore::empty();
-    for certificate in load_certificates(path)? {
-        name_file_in_error(path, || Ok(store.add(certificate)?))?;
-    }
-    Ok(Arc::new(store))
-}
-
-fn name_file_in_error<T>(path: &Path, load: impl FnOnce() -> Result<T, AnyError>) -> io::Result<T> {
+pub(crate) fn name_file_in_error<T>(
+    path: &Path,
+    load: impl FnOnce() -> Result<T, AnyError>,
+) -> io::Result<T> {
     load().map_err(|error| io::Error::other(format!("cannot use {}: {error}", path.display())))
 }
 
@@ -171,20 +105,6 @@ pub fn run_create_credentials(args: CreateCredentialsArgs) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn loads_authority_appended_without_a_newline_or_with_a_byte_order_mark() {
-        let directory = tempfile::tempdir().unwrap();
-        let [old, new] = ["old", "new"].map(|name| {
-            create_credentials(&directory.path().join(name)).unwrap();
-            fs::read_to_string(directory.path().join(name).join(AUTHORITY_FILE)).unwrap()
-        });
-        let path = directory.path().join(AUTHORITY_FILE);
-        for (separator, expected) in [("", 2), ("\u{feff}", 2), ("\n\u{feff}", 2), ("\n# ", 1)] {
-            fs::write(&path, [old.trim_end(), &new].join(separator)).unwrap();
-            assert_eq!(load_authorities(&path).unwrap().len(), expected, "{separator:?}");
-        }
-    }
 
     #[test]
     fn password_excludes_byte_order_mark_and_surrounding_white_space() {

@@ -1,4 +1,4 @@
-//! Opens a TCP connection to `HOST:PORT`, even if a name server or one of the host's addresses is silent.
+//! Opens a TCP connection to `HOST:PORT`, even if the name server fails or one of the host's addresses is silent.
 
 use std::collections::HashMap;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// The kernel repeats a SYN after 1 s and then backs off, so this sends one about every second.
 const TCP_CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(1900);
-/// While a lookup has taken longer than this, the previous result is used.
+/// If a lookup fails or takes longer than this, the previous result is used.
 const FRESH_LOOKUP_TIMEOUT: Duration = Duration::from_millis(100);
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(100);
 
@@ -67,7 +67,12 @@ impl Dialer {
         };
         let Some(previous_addresses) = previous_addresses else { return completion.await };
         let deadline = start_time + FRESH_LOOKUP_TIMEOUT;
-        timeout_at(deadline, completion).await.unwrap_or(Ok(previous_addresses))
+        // If an address has another node by now, the handshake detects that.
+        Ok(timeout_at(deadline, completion)
+            .await
+            .ok()
+            .and_then(Result::ok)
+            .unwrap_or(previous_addresses))
     }
 
     /// Returns the running lookup of `address`, or a new one. It has its own thread, because glibc
@@ -158,6 +163,21 @@ mod tests {
             }
         };
         timeout(TEST_TIMEOUT, wait_for_second_result).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn uses_the_last_addresses_while_lookups_fail() {
+        static LOOKUP_COUNT: AtomicU16 = AtomicU16::new(0);
+        let lookup_function: LookupFunction = |_| match LOOKUP_COUNT.fetch_add(1, Ordering::Relaxed)
+        {
+            1 => Ok(vec![([127, 0, 0, 1], 1).into()]),
+            _ => Err(io::Error::other("SERVFAIL")),
+        };
+        let dialer = Dialer { lookup_function, ..Dialer::default() };
+        assert!(dialer.resolve_address("host:1").await.is_err());
+        while LOOKUP_COUNT.load(Ordering::Relaxed) < 5 {
+            assert_eq!(dialer.resolve_address("host:1").await.unwrap()[0].port(), 1);
+        }
     }
 
     #[tokio::test]

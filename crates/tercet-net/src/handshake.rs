@@ -51,6 +51,8 @@ pub enum Service {
     TopologyQuery,
     /// A reader sends the ID of a storage node's peer, and then relays that node's `Read` requests to it.
     DigestRelay,
+    /// See [`crate::disk_trust`]. A release below cluster version 6 closes the connection.
+    DiskTrust,
 }
 
 /// The caller's description of itself. It is not authenticated. An admin command has an empty

@@ -2,12 +2,14 @@
 
 #![deny(unsafe_code)]
 
+mod certificates;
 pub mod clock;
 mod config;
 mod connection;
 mod credentials;
 pub mod data_directory;
 mod dialer;
+pub mod disk_trust;
 pub mod exit;
 mod handshake;
 pub mod monitoring;
@@ -16,11 +18,11 @@ mod retransmission;
 pub mod threads;
 mod version;
 
+pub use certificates::{TlsFiles, TlsSettings, Validity, WatchedTls, read_pem_file};
 pub use config::{NetworkConfig, NodeConfig, parse_address};
 pub use connection::{Connection, Peer, Receiver, Sender};
 pub use credentials::{
-    CreateCredentialsArgs, create_credentials, load_tls_acceptor, read_password_file,
-    read_pem_file, run_create_credentials,
+    CreateCredentialsArgs, create_credentials, read_password_file, run_create_credentials,
 };
 pub use dialer::connect_socket;
 pub use handshake::{Preamble, Service};

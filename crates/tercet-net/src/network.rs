@@ -2,9 +2,8 @@
 
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -25,7 +24,7 @@ use crate::dialer::{Dialer, create_socket};
 use crate::exit::exit_process;
 use crate::handshake::{encode_version_header, read_version_header};
 use crate::version::{KnownVersion, VersionRange};
-use crate::{Connection, NetworkConfig, NodeConfig, Peer, Preamble, Service};
+use crate::{Connection, NetworkConfig, NodeConfig, Peer, Preamble, Service, Validity, WatchedTls};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_PENDING_HANDSHAKES: usize = 1024;
@@ -45,8 +44,8 @@ pub struct Network {
     zone: Arc<str>,
     address: Arc<str>,
     credentials: Option<Arc<Credentials>>,
-    /// Where an admin command reads the certificates for each new connection.
-    reload_directory: Option<Arc<Path>>,
+    /// What a compute node presents to Redis clients.
+    client_tls: Arc<OnceLock<WatchedTls>>,
     last_warning_period: Arc<AtomicU64>,
     version: KnownVersion,
     cluster_id: Arc<AtomicU64>,
@@ -55,27 +54,21 @@ pub struct Network {
 
 impl Network {
     /// Fails if a listening address is beyond loopback and there are no credentials, or if the
-    /// advertised address is a wildcard.
+    /// other nodes cannot connect to the advertised address.
     pub fn for_node(config: &NodeConfig) -> io::Result<Self> {
         let (zone, address) = (config.zone.as_str().into(), config.advertised_address().into());
-        let network =
-            Self { zone, address, reload_directory: None, ..Self::for_admin(&config.network)? };
+        let network = Self { zone, address, ..Self::for_admin(&config.network)? };
         for address in config.metrics_listen.iter().chain([&config.listen]) {
             network.check_listen_address(address)?;
         }
         config.check_advertised_address()?;
+        config.check_reachable(&config.listen)?;
         Ok(network)
     }
 
-    /// A rolling restart does not include long-running commands, such as a continuous backup, so
-    /// these follow a replacement of the certificates by themselves.
     pub fn for_admin(config: &NetworkConfig) -> io::Result<Self> {
         let credentials = config.credentials.as_deref().map(Credentials::load).transpose()?;
-        Ok(Self {
-            credentials: credentials.map(Arc::new),
-            reload_directory: config.credentials.as_deref().map(Arc::from),
-            ..Self::default()
-        })
+        Ok(Self { credentials: credentials.map(Arc::new), ..Self::default() })
     }
 
     /// The gate of a new message or file format: write it only if this is at least its version.
@@ -111,6 +104,8 @@ impl Network {
         let is_exempt = match preamble.service {
             // The leader compares the IDs, so that the caller gets an authenticated refusal.
             Service::Controller => true,
+            // The caller names one process by its random ID.
+            Service::DiskTrust => true,
             // A controller with an empty disk learns the ID from its peers.
             Service::Raft => expected == 0 || actual == 0,
             _ => false,
@@ -132,13 +127,17 @@ impl Network {
         while let Some(Err(_)) = lookups.next().await {}
     }
 
-    /// While the files are absent or half replaced, the credentials of the start remain in use.
-    fn get_current_credentials(&self) -> Option<Arc<Credentials>> {
-        let reload = |directory| {
-            let result = Credentials::load(directory);
-            result.inspect_err(|error| tracing::debug!("{error}")).ok().map(Arc::new)
-        };
-        self.reload_directory.as_deref().and_then(reload).or_else(|| self.credentials.clone())
+    /// Only the first call has an effect.
+    pub fn register_client_tls(&self, tls: WatchedTls) {
+        self.client_tls.get_or_init(|| tls);
+    }
+
+    pub fn get_node_certificate_validity(&self) -> Option<Validity> {
+        Some(self.credentials.as_ref()?.tls.get_settings().validity)
+    }
+
+    pub fn get_client_certificate_validity(&self) -> Option<Validity> {
+        Some(self.client_tls.get()?.get_settings().validity)
     }
 
     /// The initial password of the Redis user `default`, if the cluster has credentials.
@@ -181,11 +180,13 @@ impl Network {
             self.check_listener_versions(service, peer_versions)?;
             let peer = Peer { socket_address: stream.peer_addr()?, max_version: peer_versions.max };
             let version = self.version.clone();
-            match (stream.read_u8().await? != 0, self.get_current_credentials()) {
+            match (stream.read_u8().await? != 0, &self.credentials) {
                 (false, None) => Ok(Connection::new(stream.into_split(), peer, version)),
                 (true, Some(credentials)) => {
                     let name = NODE_NAME.try_into().expect("NODE_NAME is a valid DNS name");
-                    let stream = credentials.connector.connect(name, stream).await?;
+                    let connector = credentials.tls.get_settings().connector.clone();
+                    let connector = connector.expect("the credentials are for mutual TLS");
+                    let stream = connector.connect(name, stream).await?;
                     Ok(Connection::new(split(stream), peer, version))
                 }
                 (true, None) => Err(make_invalid_data_error("the node requires --credentials")),
@@ -303,7 +304,8 @@ async fn answer_handshake(
     }
     let connection = match credentials {
         Some(credentials) => {
-            Connection::new(split(credentials.acceptor.accept(stream).await?), peer, version)
+            let acceptor = credentials.tls.get_settings().acceptor.clone();
+            Connection::new(split(acceptor.accept(stream).await?), peer, version)
         }
         None => Connection::new(stream.into_split(), peer, version),
     };

@@ -121,6 +121,32 @@ fn refuses_wildcard_as_identity() {
     }
 }
 
+#[test]
+fn refuses_loopback_address_if_a_controller_is_beyond_loopback() {
+    // Only parsed: 192.0.2.0/24 is reserved for documentation.
+    let (local, remote) = (["localhost:1", "127.0.0.1:2"], ["localhost:1", "192.0.2.1:2"]);
+    for (listen, advertise, controllers, is_valid) in [
+        ("localhost:7000", None, remote, false),
+        ("localhost:7000", Some("localhost:7001"), remote, false),
+        ("127.0.0.1:7000", None, remote, false),
+        ("127.0.0.1:7000", Some("127.0.0.1:7000"), remote, true),
+        ("localhost:7000", Some("proxy.example.com:7000"), remote, true),
+        ("localhost:7000", None, local, true),
+    ] {
+        let result = Network::for_node(&NodeConfig {
+            listen: listen.to_owned(),
+            advertise: advertise.map(str::to_owned),
+            network: NetworkConfig {
+                controllers: controllers.map(str::to_owned).into(),
+                ..NetworkConfig::default()
+            },
+            ..NodeConfig::default()
+        });
+        let is_refused = result.err().map(|error| error.to_string().contains("/etc/hosts"));
+        assert_eq!(is_refused, (!is_valid).then_some(true), "{listen}, {advertise:?}");
+    }
+}
+
 #[tokio::test]
 async fn dropped_tunnel_discards_its_unsent_data() {
     let network = Network::default();

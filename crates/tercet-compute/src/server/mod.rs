@@ -19,6 +19,7 @@ use anyhow::Context;
 use rustix::event::epoll;
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
+use tercet_net::{TlsFiles, WatchedTls};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::net::{TcpListener, TcpStream};
@@ -50,13 +51,13 @@ const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct ClientListener {
     sockets: Vec<(std::net::TcpListener, EndpointRole)>,
     pub replica_port: Option<u16>,
-    tls_acceptor: Option<TlsAcceptor>,
+    tls: Option<WatchedTls>,
 }
 
 /// Accepts the connections of one socket.
 struct Acceptor {
     role: EndpointRole,
-    tls_acceptor: Option<TlsAcceptor>,
+    tls: Option<WatchedTls>,
     worker: &'static Worker,
     reactors: Rc<[ReactorHandle]>,
 }
@@ -124,11 +125,13 @@ impl ClientListener {
             Some(Err(error)) => tracing::error!("serving without --replica-listen: {error:#}"),
             None => {}
         }
-        let tls_files = config.tls_certificate.as_deref().zip(config.tls_key.as_deref());
-        let tls_acceptor = tls_files.map(|(certificate, key)| {
-            tercet_net::load_tls_acceptor(certificate, key, config.tls_client_authority.as_deref())
+        let tls_paths = config.tls_certificate.clone().zip(config.tls_key.clone());
+        let tls = tls_paths.map(|(certificate_path, key_path)| {
+            let authority_path = config.tls_client_authority.clone();
+            let files = TlsFiles { certificate_path, key_path, authority_path, is_mutual: false };
+            WatchedTls::start(files)
         });
-        Ok(Self { sockets, replica_port, tls_acceptor: tls_acceptor.transpose()? })
+        Ok(Self { sockets, replica_port, tls: tls.transpose()? })
     }
 
     /// Accepts connections, except that the kernel refuses them while `is_isolated` is true.
@@ -138,13 +141,16 @@ impl ClientListener {
         event_loops: Arc<EventLoops>,
         is_isolated: watch::Receiver<bool>,
     ) {
+        if let Some(tls) = &self.tls {
+            worker.node.network.register_client_tls(tls.clone());
+        }
         let reactors: Rc<[_]> = (0..event_loops.handles().len())
             .map(|index| spawn_reactor(worker.node, index, &event_loops))
             .collect::<io::Result<_>>()
             .expect("the kernel creates an epoll instance for each event loop");
         for (socket, role) in self.sockets {
-            let (tls_acceptor, reactors) = (self.tls_acceptor.clone(), reactors.clone());
-            let acceptor = Acceptor { role, tls_acceptor, worker, reactors };
+            let (tls, reactors) = (self.tls.clone(), reactors.clone());
+            let acceptor = Acceptor { role, tls, worker, reactors };
             tokio::task::spawn_local(acceptor.run(socket, is_isolated.clone()));
         }
         close_stalled_connections(worker.node).await;
@@ -173,7 +179,7 @@ impl Acceptor {
 
     /// Gives each connection to the event loop that has the fewest.
     async fn accept_connections(&self, listener: &TcpListener) {
-        let &Self { role, ref tls_acceptor, worker, ref reactors } = self;
+        let &Self { role, ref tls, worker, ref reactors } = self;
         let node = worker.node;
         loop {
             let accepted = listener.accept().await;
@@ -187,7 +193,7 @@ impl Acceptor {
             };
             if node.statistics.get_connection_count() >= node.config.max_clients {
                 worker.statistics.add(Total::RejectedConnections, 1);
-                if tls_acceptor.is_none() {
+                if tls.is_none() {
                     _ = stream.write(b"-ERR max number of clients reached\r\n");
                 }
                 continue;
@@ -196,7 +202,8 @@ impl Acceptor {
                 .min_by_key(|reactor| reactor.statistics.connection_count.load(Relaxed))
                 .expect("there is at least one event loop");
             let count_guard = ConnectionCountGuard::new(reactor.statistics);
-            let (tls_acceptor, sender) = (tls_acceptor.clone(), reactor.sender.clone());
+            let tls_acceptor = tls.as_ref().map(|tls| tls.get_settings().acceptor.clone());
+            let sender = reactor.sender.clone();
             reactor.event_loop.spawn(async move {
                 node.confirm_default_user().await;
                 match open_transport(stream, role, tls_acceptor).await {

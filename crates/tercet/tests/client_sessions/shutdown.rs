@@ -3,7 +3,8 @@
 use std::io::ErrorKind::UnexpectedEof;
 use std::time::{Duration, Instant};
 
-use tercet_testkit::Cluster;
+use rustix::process::{Pid, Signal, kill_process};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
 
 use crate::support::Client;
 
@@ -28,4 +29,30 @@ fn node_redirects_a_stale_client_and_then_closes_without_a_reset() {
     assert_eq!(error.kind(), UnexpectedEof);
     // StackExchange.Redis reloads its slot map at most every 5 s.
     assert!(redirect_duration > Duration::from_secs(5), "{redirect_duration:?}");
+}
+
+#[test]
+fn node_serves_until_the_controllers_return_or_storage_is_gone() {
+    let cluster = Cluster::start();
+    let (controllers, owners) =
+        (cluster.find_nodes(Role::Controller), ["a", "b"].map(|key| cluster.find_owner(key)));
+    let stop_without_controllers = |node| {
+        controllers.iter().for_each(|&controller| cluster.pause(controller));
+        kill_process(Pid::from_raw(cluster.node(node).pid as i32).unwrap(), Signal::TERM).unwrap();
+        wait_until("the node waits", DEFAULT_TIMEOUT, || {
+            assert!(cluster.node(node).is_running(), "the node exited with its slots");
+            cluster.read_log(node).contains("serving until the controllers answer")
+        });
+    };
+    let mut client = Client::connect_to_owner(&cluster, "a");
+    stop_without_controllers(owners[0]);
+    client.wait_for_reply("SET a 1", "+OK");
+    controllers.iter().for_each(|&controller| cluster.resume(controller));
+    cluster.wait_for_exit(owners[0]);
+    assert!(cluster.read_log(owners[0]).contains("all slots are handed off"));
+
+    // The shutdown of a whole cluster must not wait.
+    stop_without_controllers(owners[1]);
+    cluster.kill_nodes(&cluster.find_nodes(Role::Storage));
+    cluster.wait_for_exit(owners[1]);
 }

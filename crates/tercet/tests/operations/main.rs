@@ -1,6 +1,7 @@
 //! What the operations manual relies on.
 
 mod blocked_output;
+mod certificates;
 mod documented_commands;
 mod idle_connections;
 mod ipv6;
