@@ -24,14 +24,11 @@ use serde::{Deserialize, Serialize};
 use tercet_cluster::ComputeNode;
 use tercet_log::Incarnation;
 use tercet_net::{Connection, Network, Service};
-use tercet_wire::ClusterVersion;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 pub(crate) use self::continuity::{BACKLOG_DURATION, Continuity};
 
-/// Tunnels to or from a node without this version have no acceptance, confirmation or hangup.
-pub(crate) const HANGUP_VERSION: ClusterVersion = ClusterVersion(5);
 /// A slot can move again while its commands are in a tunnel.
 pub(crate) const MAX_HOP_COUNT: u8 = 3;
 /// Limits the idle tunnels, and those in use for each hop. Together they take half of the file
@@ -52,7 +49,7 @@ pub(crate) struct Request {
     pub hop_count: u8,
     /// One pipeline, in RESP.
     pub commands: Bytes,
-    /// 0 if the user has none, or the sender is of an older release.
+    /// 0 if the user has none.
     pub user_creation_id: u64,
 }
 

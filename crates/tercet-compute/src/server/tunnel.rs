@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use super::connection::MAX_WRITE_BYTES;
 use crate::clients::Endpoints;
 use crate::event_loops::EventLoops;
-use crate::forwarding::{HANGUP_VERSION, HEARTBEAT_INTERVAL, Request};
+use crate::forwarding::{HEARTBEAT_INTERVAL, Request};
 use crate::map_reload::serve_topology_query;
 use crate::node::Node;
 use crate::replica_endpoint::EndpointRole;
@@ -68,7 +68,7 @@ async fn serve_tunnel(worker: &'static Worker, mut connection: Connection) {
         let (remote, role) = (request.client_address, EndpointRole::Primary);
         let endpoints = Endpoints { remote, local: remote, file_descriptor: -1, role };
         let mut session = Session::new(worker, endpoints, waker.clone());
-        session.adopt_client(&request, connection.sender.peer().max_version);
+        session.adopt_client(&request);
         let result = execute_commands(&mut session, &request.commands, &mut connection).await;
         session.close().await;
         let Ok(send_time) = result else { return };
@@ -82,20 +82,17 @@ async fn accept_request(
     last_send_time: Option<Time>,
 ) -> io::Result<Request> {
     let request = connection.receive().await?;
-    if connection.sender.peer().max_version >= HANGUP_VERSION {
-        let mut delay =
-            last_send_time.map_or(Duration::MAX, |time| read_time().duration_since(time));
-        // A delay that repeats is the link's round trip, and no stall of the sender.
-        let (mut round_trip, mut previous_delay) = (Duration::ZERO, Duration::ZERO);
-        while delay.min(delay.abs_diff(round_trip)) >= PARK_TIMEOUT {
-            let send_time = read_time();
-            connection.send(&false).await?;
-            connection.receive::<()>().await?;
-            delay = read_time().duration_since(send_time);
-            round_trip = std::mem::replace(&mut previous_delay, delay);
-        }
-        connection.send(&true).await?;
+    let mut delay = last_send_time.map_or(Duration::MAX, |time| read_time().duration_since(time));
+    // A delay that repeats is the link's round trip, and no stall of the sender.
+    let (mut round_trip, mut previous_delay) = (Duration::ZERO, Duration::ZERO);
+    while delay.min(delay.abs_diff(round_trip)) >= PARK_TIMEOUT {
+        let send_time = read_time();
+        connection.send(&false).await?;
+        connection.receive::<()>().await?;
+        delay = read_time().duration_since(send_time);
+        round_trip = std::mem::replace(&mut previous_delay, delay);
     }
+    connection.send(&true).await?;
     Ok(request)
 }
 

@@ -12,7 +12,6 @@ use tercet_commands::{
 use tercet_log::{NodeId, Slot, Time};
 use tercet_pipeline::{PipelineRetry, Policy};
 use tercet_resp::{Protocol, RequestParser, encode_request};
-use tercet_wire::ClusterVersion;
 
 use super::forwarded_pipeline::ForwardedPipeline;
 use super::forwarded_scripts::{copy_source, has_digest, has_source};
@@ -21,7 +20,7 @@ use super::{BatchEnd, ReplyMode, Session, SessionState, SlotScope};
 use crate::acl::User;
 use crate::clients::Client;
 use crate::execution::make_unserved_error;
-use crate::forwarding::{BACKLOG_DURATION, HANGUP_VERSION, MAX_HOP_COUNT, Request};
+use crate::forwarding::{BACKLOG_DURATION, MAX_HOP_COUNT, Request};
 use crate::replication::{ClockReading, read_time};
 use crate::slots::{Access, AdmissionError};
 
@@ -37,8 +36,6 @@ const INSPECTION_DURATION: Duration = Duration::from_secs(5);
 pub(super) struct Forwarding {
     /// The number of tunnels that the session's commands have passed.
     pub hop_count: u8,
-    /// The session serves a tunnel whose sender decodes [script errors](super::script_errors).
-    pub encodes_script_errors: bool,
     /// Until its time, a command for one of these slots could overtake the retry of an earlier one.
     retry_deadlines: HashMap<Slot, Time>,
     /// The slots of redirected blocking commands, until the input behind those has been dispatched.
@@ -512,7 +509,7 @@ impl Session {
     }
 
     /// Makes a new session act for the client that another node has authenticated.
-    pub fn adopt_client(&mut self, request: &Request, peer_version: ClusterVersion) {
+    pub fn adopt_client(&mut self, request: &Request) {
         let state = self.state.as_mut().expect("no operation is running");
         // A deleted user has no permissions.
         let user = state
@@ -523,7 +520,6 @@ impl Session {
         state.set_user(user.unwrap_or_else(|| User::new(&request.user_name).into()), true);
         state.set_protocol(if request.is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 });
         state.forwarding.hop_count = request.hop_count;
-        state.forwarding.encodes_script_errors = peer_version >= HANGUP_VERSION;
         self.parser.set_limits(super::get_request_limits(state));
     }
 

@@ -23,7 +23,7 @@ use super::operation::{Completion, Operation};
 use super::parking::{PARK_TIMEOUT, RETRY_INTERVAL, expects_redirects, make_disconnection_error};
 use super::partial_pipeline::make_partial_pipeline_error;
 use super::{SessionState, SlotScope};
-use crate::forwarding::{HANGUP_VERSION, Request, SILENCE_TIMEOUT, Tunnel};
+use crate::forwarding::{Request, SILENCE_TIMEOUT, Tunnel};
 use crate::replication::read_clocks;
 
 /// Replies of this size are sent before more are received.
@@ -49,8 +49,6 @@ pub(super) struct ForwardedPipeline {
 struct Input<'a> {
     receiver: &'a mut Receiver,
     buffer: BytesMut,
-    /// Otherwise only a reset of the tunnel makes the owner discard waiting commands.
-    accepts_hangup: bool,
 }
 
 impl ForwardedPipeline {
@@ -98,9 +96,8 @@ impl ForwardedPipeline {
             let input = match tunnel {
                 Ok(None) => continue,
                 Ok(Some(Tunnel { connection: Connection { sender, receiver }, .. })) => {
-                    let accepts_hangup = sender.peer().max_version >= HANGUP_VERSION;
-                    senders.extend(accepts_hangup.then_some(sender));
-                    Ok(Input { receiver, buffer: BytesMut::new(), accepts_hangup })
+                    senders.push(sender);
+                    Ok(Input { receiver, buffer: BytesMut::new() })
                 }
                 Err(error) => Err(error.kind()),
             };
@@ -209,11 +206,10 @@ impl SessionState {
             commands: commands.into(),
         };
         let connection = &mut tunnel.connection;
-        let awaits_acceptance = connection.sender.peer().max_version >= HANGUP_VERSION;
-        let mut may_execute = !(awaits_acceptance && tunnel.is_new);
+        let mut may_execute = !tunnel.is_new;
         let send = async {
             connection.send(&request).await?;
-            while awaits_acceptance && !connection.receive::<bool>().await? {
+            while !connection.receive::<bool>().await? {
                 may_execute = !self.poll_hangup();
                 if !may_execute {
                     return Err(io::ErrorKind::ConnectionAborted.into());
@@ -272,7 +268,7 @@ impl SessionState {
     /// nothing.
     async fn receive_replies(
         &self,
-        Input { receiver, buffer: input, accepts_hangup }: &mut Input<'_>,
+        Input { receiver, buffer: input }: &mut Input<'_>,
         command: &Command,
         replies: &mut Vec<u8>,
     ) -> io::Result<usize> {
@@ -283,11 +279,7 @@ impl SessionState {
                 if let Some(length) = scanner.scan(input).map_err(io::Error::other)? {
                     break length;
                 }
-                let receive = receiver.receive_unless_silent::<Bytes>(SILENCE_TIMEOUT);
-                let message = match accepts_hangup {
-                    true => receive.await?,
-                    false => self.await_delivery(receive).await?,
-                };
+                let message = receiver.receive_unless_silent::<Bytes>(SILENCE_TIMEOUT).await?;
                 input.extend_from_slice(&message);
                 // The command has executed, so its reply must not be given up.
                 let limit = self.node.client_memory.limit_bytes;

@@ -12,7 +12,7 @@ impl SessionState {
     /// Call when an operation has its `reply`, and any refusal of it has been recorded.
     #[inline]
     pub(super) fn encode_script_error(&self, spec: &CommandSpec, reply: &mut Vec<u8>) {
-        if self.forwarding.encodes_script_errors
+        if self.forwarding.hop_count > 0
             && is_script(spec)
             && is_refusal(reply)
             && self.operation_scope.is_some_and(|scope| !self.refusals.contains(scope))
@@ -24,7 +24,7 @@ impl SessionState {
 
     /// Reverts [`Self::encode_script_error`] for the reply at `offset`, unless it enters another tunnel.
     pub(super) fn decode_script_error(&self, replies: &mut Vec<u8>, offset: usize) {
-        if !self.forwarding.encodes_script_errors
+        if self.forwarding.hop_count == 0
             && replies[offset] == b'!'
             && let Some(header_end) = replies[offset..].iter().position(|&byte| byte == b'\n')
         {
