@@ -56,7 +56,7 @@ def has_transaction_fault(pid: int, port: int) -> bool:
     return is_broken("b")
 
 
-def has_scan_fault(stop_file: Path, port: int) -> bool:
+def count_omitted_nodes(stop_file: Path, port: int) -> int:
     client = redis.RedisCluster(host="127.0.0.1", port=port)
     keys = {b"a", b"b", b"c"}
     for key in keys:
@@ -69,12 +69,12 @@ def has_scan_fault(stop_file: Path, port: int) -> bool:
 
     with ThreadPoolExecutor(4) as executor:
         list(executor.map(write_key, range(4)))
-    return not keys <= set(client.scan_iter())
+    return len(keys - set(client.scan_iter()))
 
 
 if __name__ == "__main__":
     if sys.argv[1] == "scan":
-        print(f"fault: {has_scan_fault(Path(sys.argv[2]), int(sys.argv[3]))}")
+        print(f"omitted nodes: {count_omitted_nodes(Path(sys.argv[2]), int(sys.argv[3]))}")
         sys.exit()
     pid, port = map(int, sys.argv[2:])
     if sys.argv[1] == "pipeline":

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use fred::prelude::{ClientLike, ListInterface, ServerConfig};
 use tercet_bench::testbed::{Fault, TercetCluster, TercetConfig, Testbed};
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, allow_known_failure, wait_until};
+use tercet_testkit::{
+    Cluster, DEFAULT_TIMEOUT, KnownLimits, NodeIndex, Role, expect_known_failure, wait_until,
+};
 
 use crate::{build_script_command, wait_for_success};
 
@@ -84,8 +86,10 @@ fn pipelines_keep_their_order_across_handoffs_and_evacuation() {
         let mut numbers: Vec<usize> =
             elements.map(|element| element.as_str().unwrap().parse().unwrap()).collect();
         if name == "fred" {
-            let is_sorted = numbers.is_sorted();
-            allow_known_failure(is_sorted.then_some(()).ok_or("fred reordered a pipeline".into()));
+            let pipelines = numbers.chunks(PIPELINE_LENGTH);
+            let fault_count = pipelines.filter(|pipeline| !pipeline.is_sorted()).count();
+            KnownLimits { target: 0, hard_limit: 2 * DRAIN_COUNT + 1 }
+                .check_value("the number of pipelines that fred reordered", fault_count);
             numbers.chunks_mut(PIPELINE_LENGTH).for_each(<[_]>::sort_unstable);
         }
         let mismatch = numbers.into_iter().zip(1..).find(|(actual, expected)| actual != expected);
@@ -93,8 +97,9 @@ fn pipelines_keep_their_order_across_handoffs_and_evacuation() {
     }
 }
 
-/// Runs `command`, which increments `order`, across `inject_fault`, and returns its output.
-fn run_across_fault(mut command: Command, inject_fault: impl FnOnce(&Cluster)) -> String {
+/// Runs `command`, which increments `order`, across `inject_fault`. Returns the number of faults
+/// with which its output ends.
+fn run_across_fault(mut command: Command, inject_fault: impl FnOnce(&Cluster)) -> usize {
     let mut cluster = Cluster::start();
     let stop_file = cluster.directory().join("stop");
     command.arg(&stop_file).arg(cluster.port().to_string());
@@ -109,7 +114,20 @@ fn run_across_fault(mut command: Command, inject_fault: impl FnOnce(&Cluster)) -
     inject_fault(&cluster);
     wait_for_batches(&cluster);
     File::create(stop_file).unwrap();
-    wait_for_success(cluster.processes_mut(), pid, "client")
+    let output = wait_for_success(cluster.processes_mut(), pid, "client");
+    output.trim_end().rsplit(' ').next().unwrap().parse().expect(&output)
+}
+
+/// A client has one batch in flight, and a change of owner can affect that one and the next.
+fn check_known_faults(description: &str, fault_count: usize, owner_change_count: usize) {
+    KnownLimits { target: 0, hard_limit: 2 * owner_change_count }
+        .check_value(description, fault_count);
+}
+
+/// For an error that every change of owner causes.
+fn expect_known_faults(description: &str, fault_count: usize) {
+    check_known_faults(description, fault_count, 1);
+    expect_known_failure(if fault_count == 0 { Ok(()) } else { Err(description.into()) });
 }
 
 fn drain_owner(cluster: &Cluster) {
@@ -122,35 +140,33 @@ fn kill_owner(cluster: &Cluster) {
 
 #[test]
 fn glide_batches_keep_their_order_across_a_crash() {
-    let output = run_across_fault(build_script_command("python/crash_order.py"), kill_owner);
-    let is_ordered = output.contains("reordered batches: 0\n");
-    allow_known_failure(is_ordered.then_some(()).ok_or("GLIDE reordered a batch".into()));
+    let fault_count = run_across_fault(build_script_command("python/crash_order.py"), kill_owner);
+    check_known_faults("the number of reordered batches", fault_count, 1);
 }
 
 #[test]
 fn scan_of_threaded_redis_py_6_is_complete_after_a_drain() {
     let mut command = build_script_command("python/old_redis_py.py");
     command.arg("scan");
-    let output = run_across_fault(command, drain_owner);
-    let is_complete = output.contains("fault: False");
-    allow_known_failure(is_complete.then_some(()).ok_or("scan_iter omitted a node".into()));
+    KnownLimits { target: 0, hard_limit: 1 }
+        .check_value("the number of omitted nodes", run_across_fault(command, drain_owner));
 }
 
-fn has_faulty_batches(client_name: &str, inject_fault: impl FnOnce(&Cluster)) -> bool {
+fn count_faulty_batches(client_name: &str, inject_fault: impl FnOnce(&Cluster)) -> usize {
     let mut command = build_script_command("nodejs/batch_faults.js");
     command.arg(client_name);
-    !run_across_fault(command, inject_fault).contains("faulty batches: 0\n")
+    run_across_fault(command, inject_fault)
 }
 
 #[test]
 fn concurrent_ioredis_commands_keep_their_order_across_a_crash() {
-    let is_ordered = !has_faulty_batches("ioredis-concurrent", kill_owner);
-    allow_known_failure(is_ordered.then_some(()).ok_or("ioredis reordered commands".into()));
+    let fault_count = count_faulty_batches("ioredis-concurrent", kill_owner);
+    check_known_faults("the number of reordered batches", fault_count, 1);
 }
 
 #[test]
 fn concurrent_ioredis_commands_keep_their_order_across_a_storage_outage() {
-    let is_ordered = !has_faulty_batches("ioredis-concurrent", |cluster| {
+    let fault_count = count_faulty_batches("ioredis-concurrent", |cluster| {
         let (owner, storage) = (cluster.find_owner("order"), cluster.find_nodes(Role::Storage));
         storage[..2].iter().for_each(|&index| cluster.pause(index));
         wait_until("the owner has closed its connections", DEFAULT_TIMEOUT, || {
@@ -159,17 +175,17 @@ fn concurrent_ioredis_commands_keep_their_order_across_a_storage_outage() {
         std::thread::sleep(Duration::from_secs(2));
         storage[..2].iter().for_each(|&index| cluster.resume(index));
     });
-    allow_known_failure(is_ordered.then_some(()).ok_or("ioredis reordered commands".into()));
+    check_known_faults("the number of reordered batches", fault_count, 1);
 }
 
 #[test]
 fn multi_slot_pipelines_of_ioredis_5_get_no_error_in_a_drain() {
-    let is_successful = !has_faulty_batches("ioredis5-multi-slot", |cluster| {
+    let fault_count = count_faulty_batches("ioredis5-multi-slot", |cluster| {
         cluster.run_command(&["drain", &cluster.node(cluster.find_owner("order")).address]);
         // The former owner forwards such pipelines for up to 1 s.
         std::thread::sleep(Duration::from_secs(2));
     });
-    allow_known_failure(is_successful.then_some(()).ok_or("ioredis 5 returned MOVED".into()));
+    expect_known_faults("the number of redirected pipelines", fault_count);
 }
 
 fn move_slot_repeatedly(cluster: &Cluster) {
@@ -183,13 +199,13 @@ fn move_slot_repeatedly(cluster: &Cluster) {
 
 #[test]
 fn auto_pipelining_of_ioredis_gets_no_error_in_moves() {
-    let is_successful = !has_faulty_batches("ioredis-auto-pipelining", move_slot_repeatedly);
-    allow_known_failure(is_successful.then_some(()).ok_or("ioredis rejected a pipeline".into()));
+    let fault_count = count_faulty_batches("ioredis-auto-pipelining", move_slot_repeatedly);
+    check_known_faults("the number of rejected batches", fault_count, 3);
 }
 
 #[test]
 fn node_redis_pipelines_get_no_redirect_in_consecutive_moves() {
-    let is_successful = !has_faulty_batches("node-redis-pipeline", |cluster| {
+    let fault_count = count_faulty_batches("node-redis-pipeline", |cluster| {
         let [owner, other] =
             ["order", "c"].map(|key| &cluster.node(cluster.find_owner(key)).address);
         // Each return of `other` postpones the reports of `owner`, until its forwarding has ended.
@@ -205,25 +221,25 @@ fn node_redis_pipelines_get_no_redirect_in_consecutive_moves() {
             });
         }
     });
-    allow_known_failure(is_successful.then_some(()).ok_or("node-redis returned MOVED".into()));
+    check_known_faults("the number of redirected pipelines", fault_count, 1);
 }
 
 #[test]
 fn node_redis_with_blocking_commands_gets_no_error_in_a_drain() {
-    let is_successful = !has_faulty_batches("node-redis-blocking", drain_owner);
-    allow_known_failure(is_successful.then_some(()).ok_or("node-redis returned an error".into()));
+    let fault_count = count_faulty_batches("node-redis-blocking", drain_owner);
+    check_known_faults("the number of batches with an error", fault_count, 1);
 }
 
 #[test]
 fn transactions_of_node_redis_5_get_no_error_in_a_drain() {
-    let is_successful = !has_faulty_batches("node-redis5-transaction", drain_owner);
-    allow_known_failure(is_successful.then_some(()).ok_or("node-redis 5 returned MOVED".into()));
+    let fault_count = count_faulty_batches("node-redis5-transaction", drain_owner);
+    expect_known_faults("the number of redirected transactions", fault_count);
 }
 
 #[test]
 fn concurrent_ioredis_command_stays_behind_a_transaction_in_a_drain() {
-    let is_ordered = !has_faulty_batches("ioredis-transaction", drain_owner);
-    allow_known_failure(is_ordered.then_some(()).ok_or("INCR overtook a transaction".into()));
+    let fault_count = count_faulty_batches("ioredis-transaction", drain_owner);
+    check_known_faults("the number of overtaken transactions", fault_count, 1);
 }
 
 fn wait_for_handoff(cluster: &Cluster, old_owner: NodeIndex) {

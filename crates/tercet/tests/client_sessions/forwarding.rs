@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Node, Role, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, KnownLimits, Node, Role, wait_until};
 
 use crate::bus_proxy::BusProxy;
 use crate::support::{Client, drain_owner};
@@ -250,9 +250,17 @@ fn jedis_pipeline_is_forwarded_just_after_a_redirected_command() {
     let cluster = Cluster::start();
     let mut client = connect_as_jedis(&cluster);
     client.assert_replies("INCR b", "-MOVED...");
-    let reply = client.call("INCR b\nINCR b");
-    let redirect = reply.as_error().filter(|error| error.starts_with("MOVED"));
-    tercet_testkit::allow_known_failure(redirect.map_or(Ok(()), |error| Err(error.into())));
+    let (start, mut redirect_duration) = (Instant::now(), Duration::ZERO);
+    wait_until("a pipeline is forwarded", DEFAULT_TIMEOUT, || {
+        client.send("INCR b\nINCR b");
+        let is_forwarded = [client.receive(), client.receive()][0].as_error().is_none();
+        if !is_forwarded {
+            redirect_duration = start.elapsed();
+        }
+        is_forwarded
+    });
+    KnownLimits { target: Duration::ZERO, hard_limit: Duration::from_secs(10) }
+        .check_value("the time for which pipelines are redirected", redirect_duration);
 }
 
 #[test]
