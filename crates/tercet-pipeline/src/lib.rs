@@ -9,6 +9,8 @@
 
 mod policy;
 mod profile;
+mod refusal;
 
 pub use self::policy::Policy;
 pub use self::profile::*;
+pub use self::refusal::{RefusalContext, make_partial_pipeline_error};

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tercet_log::{Slot, Time};
+use tercet_pipeline::SelfRedirectRetry;
 
 use super::Client;
 use crate::replica_endpoint::EndpointRole;
@@ -67,7 +68,7 @@ impl SelfRedirects {
     pub fn record_replica_readers(&self, clients: &[Arc<Client>]) {
         let readers = clients.iter().filter(|client| {
             client.endpoints.role == EndpointRole::Replica
-                && client.get_profile().reorders_self_redirected_read()
+                && client.get_profile().self_redirect_retry == SelfRedirectRetry::OnNewConnection
                 && client.find_last_command().is_some_and(|spec| spec.is_pure_read())
         });
         *self.replica_reader_hosts.lock() =

@@ -164,6 +164,9 @@ impl ServerContext<'_> {
             }
             _ => self.session.record_operation_error(&error),
         }
+        if self.origin != Origin::Script {
+            error = self.session.choose_error(&error);
+        }
         error.write_to(&mut self.reply);
     }
 

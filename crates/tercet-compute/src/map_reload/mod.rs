@@ -101,7 +101,7 @@ fn report_takeovers(node: &Node, previous: &Topology, push: &[u8]) {
         let profile = client.get_profile();
         let follows_redirect = match profile.self_redirect_retry {
             SelfRedirectRetry::Unsupported => false,
-            SelfRedirectRetry::InOrder | SelfRedirectRetry::OnSameConnection => true,
+            SelfRedirectRetry::InOrder => true,
             // It would lose the TLS records behind the MOVED, and repeat their writes.
             SelfRedirectRetry::OnNewConnection => node.config.tls_certificate.is_none(),
         };

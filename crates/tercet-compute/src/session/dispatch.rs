@@ -106,6 +106,7 @@ impl Batch {
             }
             _ => error,
         })?;
+        replies.late_refusals.follows_write = state.written_slot.is_some();
         match (spec.handler, slot) {
             (Handler::Server(Multi), _)
                 if state.transaction.is_none() && self.can_execute_inline(state, false) =>
@@ -223,9 +224,6 @@ impl Batch {
                 state.record_refusal(scope, &error);
             }
             return Err(error);
-        }
-        if state.unrepeated_read.is_some() {
-            state.check_read_order(spec, arguments)?;
         }
         Ok(slot)
     }

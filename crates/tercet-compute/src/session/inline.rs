@@ -59,6 +59,7 @@ impl Batch {
         reply.write_count(node.bus.publish(scope, arguments[1], arguments[2]));
         let (encoded, duration) = (&reply.buffer[offset..], self.end_command());
         state.record_call(slot, (spec, arguments), encoded, duration, Origin::Client);
+        replies.record_side_effect();
         replies.finish_reply(offset, None, state.finish_command());
         true
     }

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use tercet_commands::CommandError;
 use tercet_log::Slot;
-use tercet_pipeline::ClientProfile;
+use tercet_pipeline::{ClientProfile, RefusalContext};
 
-use super::partial_pipeline::make_partial_pipeline_error;
+use super::refusals::is_target_down;
 use super::{Session, SlotScope};
+use crate::node::Node;
 
 /// What a connection has executed behind its pending replies.
 #[derive(Default)]
@@ -16,6 +17,10 @@ pub(super) struct LateRefusals {
     pending_read_count: usize,
     /// While there are such replies, the next sequence number at the latest execution in each scope.
     last_executions: BTreeMap<SlotScope, u64>,
+    /// The next sequence number at the latest execution in any scope, or of a command without keys.
+    last_side_effect: u64,
+    /// The current request follows an executed write of its pipeline.
+    pub follows_write: bool,
     /// The scope of the running operation, unless it is a read, whose reply can still be replaced.
     pub running_scope: Option<SlotScope>,
     /// The retryable errors that have replaced replies. They must refuse the next commands.
@@ -36,6 +41,8 @@ pub(super) struct PendingRequest {
     pub slot: Slot,
     pub is_write: bool,
     pub sequence_number: u64,
+    /// That write may have committed, and left the pending replies.
+    pub follows_write: bool,
 }
 
 impl LateRefusals {
@@ -57,7 +64,13 @@ impl LateRefusals {
     pub fn record_execution(&mut self, scope: SlotScope, next_sequence_number: u64) {
         if self.pending_read_count > 0 {
             self.last_executions.insert(scope, next_sequence_number);
+            self.record_side_effect(next_sequence_number);
         }
+    }
+
+    #[inline]
+    pub fn record_side_effect(&mut self, next_sequence_number: u64) {
+        self.last_side_effect = next_sequence_number;
     }
 
     #[inline]
@@ -71,17 +84,18 @@ impl LateRefusals {
     /// Returns the error that replaces the reply to `request`, whose own `failure` is given.
     pub fn find_replacement(
         &mut self,
+        node: &Node,
         pass: &mut FailurePass,
         profile: &ClientProfile,
         request: PendingRequest,
         failure: Option<CommandError>,
     ) -> Option<CommandError> {
         let slot = request.slot;
-        let follows_write = pass.written_slot == Some(slot);
+        let follows_write = request.follows_write || pass.written_slot == Some(slot);
         pass.written_slot = (follows_write || request.is_write).then_some(slot);
         let error = match pass.errors.get(&slot) {
             Some(error) => error.clone(),
-            None => self.limit_retries(&request, failure?),
+            None => self.limit_retries(profile, &request, failure?),
         };
         match request.is_write {
             true => self.has_unknown_outcome = true,
@@ -92,20 +106,28 @@ impl LateRefusals {
         }
         pass.errors.insert(slot, error.clone());
         self.errors.insert(slot, error.clone());
-        // The write before it may take effect.
-        let would_repeat_write = follows_write && profile.repeats_executed_writes(false);
-        Some(if would_repeat_write { make_partial_pipeline_error() } else { error })
+        let is_target_down = is_target_down(node, &error);
+        let context = RefusalContext { follows_write, is_target_down, ..Default::default() };
+        Some(profile.choose_error(&error, context))
     }
 
-    /// The error is retryable only if every later command on the slot can still be refused.
-    fn limit_retries(&self, request: &PendingRequest, error: CommandError) -> CommandError {
+    /// The error is retryable only if every later command that the client would repeat or overtake can
+    /// still be refused.
+    fn limit_retries(
+        &self,
+        profile: &ClientProfile,
+        request: &PendingRequest,
+        error: CommandError,
+    ) -> CommandError {
         let slot = request.slot;
         let has_later_execution = [SlotScope::One(slot), SlotScope::All].iter().any(|scope| {
             self.running_scope == Some(*scope)
                 || (self.last_executions.get(scope))
                     .is_some_and(|&number| number > request.sequence_number)
         });
-        if !error.is_retryable() || !has_later_execution {
+        let would_repeat_effect = profile.repeats_later_requests(&error)
+            && self.last_side_effect > request.sequence_number;
+        if !error.is_retryable() || !(has_later_execution || would_repeat_effect) {
             return error;
         }
         let message = format!(

@@ -37,7 +37,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 
 use quanta::Instant;
-use tercet_commands::{Handler, MAX_INLINE_COST};
+use tercet_commands::{CommandError, Handler, MAX_INLINE_COST};
 use tercet_log::Time;
 use tercet_resp::{Limits, Protocol, ProtocolError, ReplyWriter, RequestParser};
 
@@ -338,6 +338,9 @@ impl Session {
                     state.operation_scope = state.find_scope(command.spec, command.slot);
                     let is_read = command.spec.is_pure_read()
                         && matches!(command.spec.handler, Handler::Data(_));
+                    if !is_read {
+                        self.replies.record_side_effect();
+                    }
                     self.replies.late_refusals.running_scope =
                         state.operation_scope.filter(|_| !is_read);
                     self.memory_account
@@ -420,6 +423,7 @@ impl Session {
         let Completion { mut state, mut reply, mut dependency, is_push, rerouted_command } =
             completion;
         self.operation = None;
+        let error = state.operation_error.take();
         state.release_publication(&mut self.replies);
         if state.arrival.monotonic > self.arrival.monotonic {
             self.arrival = state.arrival;
@@ -454,7 +458,7 @@ impl Session {
                 self.replies.record_execution(scope);
             }
         }
-        if reply.starts_with(b"-UNKNOWNOUTCOME ") {
+        if matches!(error.as_deref(), Some(CommandError::UnknownOutcome(_))) {
             state.record_unknown_outcome();
         }
         let is_suppressed = state.finish_command() && !is_push;

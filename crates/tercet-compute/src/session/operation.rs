@@ -139,7 +139,7 @@ async fn run_command(
         if let Some(slot) = slot
             && execution.is_rolled_back()
             && execution.side_effects.irreversible_command.is_none()
-            && reply.starts_with(format!("-{}", make_unserved_error(slot)).as_bytes())
+            && state.operation_error.as_deref() == Some(&make_unserved_error(slot))
         {
             execution.finish()?;
             if Box::pin(state.try_reroute_after_handoff(slot)).await {

@@ -5,16 +5,11 @@
 //! arrived with it, get an error that no client retries. redis-rb 4 is only forwarded, since
 //! libraries that retry correctly look the same.
 
-use tercet_commands::CommandError;
 use tercet_log::Slot;
 
-use super::SessionState;
+pub(super) use tercet_pipeline::make_partial_pipeline_error;
 
-pub(super) fn make_partial_pipeline_error() -> CommandError {
-    let message = "The command was not executed, because its slot has moved or is unavailable. \
-        Earlier writes of its pipeline were executed";
-    message.into()
-}
+use super::SessionState;
 
 impl SessionState {
     /// Call before the outcome of a request for `slot` is decided.

@@ -11,9 +11,12 @@ use std::time::Duration;
 
 use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, ServerCommand};
 use tercet_log::{Slot, Time};
+use tercet_pipeline::RefusalContext;
 
 use super::SessionState;
 use crate::commands::Aggregation;
+use crate::config::split_address;
+use crate::node::Node;
 use crate::slots::{Access, AdmissionError};
 
 /// A multiplexed connection may never be idle, so a refusal ends this long after it was last sent.
@@ -72,7 +75,9 @@ impl Refusals {
 
     #[inline]
     pub fn find_message_error(&self) -> Option<&CommandError> {
-        self.message_error.as_deref().or_else(|| self.expiring.as_ref()?.message_error.as_deref())
+        let error = self.message_error.as_deref();
+        let error = error.or_else(|| self.expiring.as_ref()?.message_error.as_deref());
+        error.or_else(|| Some(self.find_error(SlotScope::All)?.1))
     }
 
     /// Whether a write got UNKNOWNOUTCOME.
@@ -130,6 +135,10 @@ impl Refusals {
         let Some((&scope, error)) = self.find_error(SlotScope::One(slot)) else { return Ok(()) };
         let error = error.clone();
         self.repeated_scopes.insert(scope);
+        // The refusal of all slots must last as long as the one that has caused it.
+        if let Some((_, error)) = self.find_error(SlotScope::All) {
+            self.errors.insert(SlotScope::All, error.clone());
+        }
         self.insert_error(scope, error.clone());
         Err(error)
     }
@@ -167,10 +176,12 @@ impl Refusals {
         self.insert_error(scope, error);
     }
 
-    /// Reverts [`Self::record_error`] for an error that is not sent.
+    /// Reverts [`Self::record_error`] for an error that is not sent, and follows no other for `slot`.
     pub fn remove_error(&mut self, slot: Slot) {
-        self.errors.remove(&SlotScope::One(slot));
-        self.repeated_scopes.remove(&SlotScope::One(slot));
+        for scope in [SlotScope::One(slot), SlotScope::All] {
+            self.errors.remove(&scope);
+            self.repeated_scopes.remove(&scope);
+        }
     }
 
     /// All input that arrived before `now` must have been dispatched, so that a slow command does not
@@ -200,6 +211,9 @@ impl SessionState {
     /// MOVED also suspends forwarding, because more of the pipeline may arrive after the refusal ends.
     pub(super) fn record_refusal(&mut self, scope: SlotScope, error: &CommandError) {
         self.refusals.record_error(scope, error);
+        if self.client.get_profile().repeats_later_requests(error) {
+            self.refusals.record_error(SlotScope::All, error);
+        }
         if let CommandError::Moved { slot, .. } = *error {
             self.forwarding.record_redirect(slot);
             self.refusals.must_withhold_redirect |=
@@ -256,10 +270,38 @@ impl SessionState {
 
     /// Call for each error that becomes the reply to the current operation.
     pub fn record_operation_error(&mut self, error: &CommandError) {
-        if let Some(scope) = self.operation_scope {
+        let repeats_later_requests = self.client.get_profile().repeats_later_requests(error);
+        if let Some(scope) =
+            self.operation_scope.or(repeats_later_requests.then_some(SlotScope::All))
+        {
             self.record_refusal(scope, error);
         }
+        self.operation_error = Some(Box::new(error.clone()));
     }
+
+    /// The reply to the current request, which `cause` has refused.
+    #[cold]
+    pub fn choose_error(&self, cause: &CommandError) -> CommandError {
+        let is_exec =
+            |spec: &CommandSpec| matches!(spec.handler, Handler::Server(ServerCommand::Exec));
+        let context = RefusalContext {
+            follows_write: self.written_slot.is_some(),
+            is_transaction: self.transaction.is_some()
+                || self.client.find_last_command().is_some_and(is_exec),
+            is_target_down: is_target_down(self.node, cause),
+            needs_ask: matches!(*cause, CommandError::Moved { slot, .. } if self.needs_ask_redirect(slot)),
+        };
+        self.client.get_profile().choose_error(cause, context)
+    }
+}
+
+/// Whether `error` is a redirect that names a failed node.
+pub(super) fn is_target_down(node: &Node, error: &CommandError) -> bool {
+    let CommandError::Moved { host, port, .. } = error else { return false };
+    let topology = node.get_routing_topology();
+    let nodes = topology.compute_nodes.values();
+    let targets = nodes.filter(|node| split_address(&node.address) == (&**host, *port));
+    targets.map(|node| node.is_down).min() == Some(true)
 }
 
 #[cfg(test)]

@@ -37,6 +37,7 @@ struct PendingReply {
     batch_offset: usize,
     dependency: CommitDependency,
     sequence_number: u64,
+    follows_write: bool,
 }
 
 /// The part of the ready output that waits for the [end of a pipeline](super::pipeline_end).
@@ -179,6 +180,7 @@ impl ReplyQueue {
                 batch_offset,
                 dependency,
                 sequence_number,
+                follows_write: self.late_refusals.follows_write,
             });
         }
     }
@@ -187,6 +189,12 @@ impl ReplyQueue {
     #[inline]
     pub fn record_execution(&mut self, scope: SlotScope) {
         self.late_refusals.record_execution(scope, self.next_sequence_number);
+    }
+
+    /// Call before the reply of a command that a client must not repeat.
+    #[inline]
+    pub fn record_side_effect(&mut self) {
+        self.late_refusals.record_side_effect(self.next_sequence_number);
     }
 
     /// The first prefetch step for [`Self::poll_commits`] and the send that follows it.
@@ -255,7 +263,8 @@ impl ReplyQueue {
         self.batch_offset = 0;
         let (mut pass, profile) = (FailurePass::default(), client.get_profile());
         for reply in std::mem::take(&mut self.pending) {
-            let PendingReply { ref range, ref dependency, sequence_number, .. } = reply;
+            let PendingReply { ref range, ref dependency, sequence_number, follows_write, .. } =
+                reply;
             self.buffer.extend_from_slice(&old_buffer[copied_length..range.start]);
             copied_length = range.end;
             let (offset, slot) = (self.buffer.len(), dependency.log.slot());
@@ -265,8 +274,19 @@ impl ReplyQueue {
                 }
                 _ => None,
             };
-            let request = PendingRequest { slot, is_write: dependency.is_write, sequence_number };
-            match self.late_refusals.find_replacement(&mut pass, profile, request, failure) {
+            let request = PendingRequest {
+                slot,
+                is_write: dependency.is_write,
+                sequence_number,
+                follows_write,
+            };
+            match self.late_refusals.find_replacement(
+                self.worker.node,
+                &mut pass,
+                profile,
+                request,
+                failure,
+            ) {
                 Some(_) if range.is_empty() => {}
                 Some(error) => {
                     error.write_to(&mut self.get_writer(Protocol::Resp2));

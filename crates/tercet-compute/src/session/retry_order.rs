@@ -1,22 +1,17 @@
 //! Delays a write until ioredis has repeated a self-redirected read, which it would otherwise overtake.
 //!
 //! No reply changes, and each delay is bounded, so a wrong guess about the client costs only time.
-//!
-//! ioredis 5 repeats the read on the same connection, behind the write. There it looks like a second
-//! read that must see the write, so only an error is right for both.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use ahash::HashSet;
-use tercet_commands::{CommandError, CommandResult, CommandSpec};
+use tercet_commands::CommandSpec;
 use tercet_log::{Slot, Time};
 
 use super::forward::iter_requests;
 use super::self_redirect::{REPLACEMENT_DURATION, Replacement};
 use super::{Session, SessionState};
 use crate::clients::RedirectedRead;
-use crate::owned_command::OwnedCommand;
 use crate::replication::read_time;
 use crate::slots::Access;
 
@@ -45,43 +40,7 @@ impl ExpectedRetries {
     }
 }
 
-/// A self-redirected read that ioredis 5 will repeat on the same connection, before `deadline`.
-pub(super) struct UnrepeatedRead {
-    command: OwnedCommand,
-    deadline: Time,
-    has_later_write: bool,
-}
-
-impl UnrepeatedRead {
-    pub fn new(command: OwnedCommand, deadline: Time) -> Box<Self> {
-        Box::new(Self { command, deadline, has_later_write: false })
-    }
-}
-
 impl SessionState {
-    /// Fails for the presumed retry of `unrepeated_read`, if a write of one of its keys precedes it.
-    #[cold]
-    pub(super) fn check_read_order(
-        &mut self,
-        spec: &CommandSpec,
-        arguments: &[&[u8]],
-    ) -> CommandResult {
-        self.unrepeated_read.take_if(|read| read_time() > read.deadline);
-        let Some(read) = &mut self.unrepeated_read else { return Ok(()) };
-        if Access::from_command(spec) != Access::Read {
-            let keys =
-                HashSet::from_iter(read.command.spec.get_keys(&read.command.get_arguments()));
-            read.has_later_write |= spec.get_keys(arguments).any(|key| keys.contains(key));
-        } else if self.transaction.is_none()
-            && read.command.get_arguments()[..] == *arguments
-            && self.unrepeated_read.take().is_some_and(|read| read.has_later_write)
-        {
-            let reason = "The read was redirected, and a later write of its key has overtaken it";
-            return Err(CommandError::UnknownOutcome(reason.into()));
-        }
-        Ok(())
-    }
-
     /// Whether the first request of `input` must be dispatched later.
     #[inline]
     pub(super) fn must_await_retry(&mut self, input: &[u8]) -> bool {

@@ -4,7 +4,6 @@
 //! Some clients hand a MOVED in a pipeline to the application, so the read must arrive alone. It is
 //! then held briefly: its retry must not follow a write that the client had already sent after it.
 //! For ioredis 6, a write that arrives later still [waits for the retry](super::retry_order).
-//! For ioredis 5, it makes the retry fail.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,11 +14,9 @@ use tercet_pipeline::SelfRedirectRetry;
 
 use super::dispatch::reject_request;
 use super::forward::has_only_slots;
-use super::retry_order::UnrepeatedRead;
 use super::{BatchEnd, ReplyMode, Session, SessionState};
 use crate::clients::RedirectedRead;
 use crate::config::split_address;
-use crate::owned_command::OwnedCommand;
 use crate::replication::read_time;
 
 const HOLD_DURATION: Duration = Duration::from_millis(2);
@@ -86,20 +83,13 @@ impl Session {
         }
         let error = state.try_make_self_redirect(slot, &input[..length], now)?;
         reject_request(state, &mut self.replies, Some(spec), arguments[0], error);
-        let (client, deadline, mut read) = (&state.client, now + REPLACEMENT_DURATION, None);
-        let profile = client.get_profile();
-        if profile.reorders_self_redirected_read()
-            && !node.self_redirects.may_retry_on_replica(client)
-        {
-            if profile.self_redirect_retry == SelfRedirectRetry::OnNewConnection {
-                let request = &input[..length];
-                read = Some(node.self_redirects.add_pending_read(client, slot, request, deadline));
-            } else {
-                let command = OwnedCommand::new(spec, Some(slot), arguments);
-                state.unrepeated_read = Some(UnrepeatedRead::new(command, deadline));
-            }
+        let (client, deadline) = (&self.client, now + REPLACEMENT_DURATION);
+        if client.get_profile().self_redirect_retry == SelfRedirectRetry::OnNewConnection {
+            let read = (!node.self_redirects.may_retry_on_replica(client)).then(|| {
+                node.self_redirects.add_pending_read(client, slot, &input[..length], deadline)
+            });
+            state.expect_replacement(read);
         }
-        state.expect_replacement(read);
         self.client.redirect_deadline.store(Time(0));
         (self.scanned_length, self.fetched_length) = (0, 0);
         if length == input.len() {
@@ -122,20 +112,20 @@ impl SessionState {
         is_new.then(|| self.make_self_redirect(slot))
     }
 
-    /// Call after a self-redirect. Returns whether the client may now replace the connection.
-    fn expect_replacement(&mut self, read: Option<Arc<RedirectedRead>>) -> bool {
-        let may_replace = self.client.get_profile().reorders_self_redirected_read();
+    /// Call after a self-redirect on which the client may replace the connection.
+    fn expect_replacement(&mut self, read: Option<Arc<RedirectedRead>>) {
         let deadline = read_time() + REPLACEMENT_DURATION;
-        self.replacement = may_replace
-            .then(|| Box::new(Replacement { deadline, read, redirected_watch: Vec::new() }));
-        may_replace
+        self.replacement =
+            Some(Box::new(Replacement { deadline, read, redirected_watch: Vec::new() }));
     }
 
     /// For a request that was not forwarded before `slot` returned. After TRYAGAIN, ioredis would send
     /// each command of the pipeline to a random node.
     pub(super) fn find_return_redirect(&mut self, slot: Slot) -> Option<CommandError> {
-        (self.node.slots.is_served(slot) && self.expect_replacement(None))
-            .then(|| self.make_self_redirect(slot))
+        (self.node.slots.is_served(slot) && self.client.get_profile().scatters_retries).then(|| {
+            self.expect_replacement(None);
+            self.make_self_redirect(slot)
+        })
     }
 
     fn make_self_redirect(&self, slot: Slot) -> CommandError {

@@ -12,17 +12,15 @@ use tercet_resp::{Protocol, ReplyWriter};
 use super::forward::Forwarding;
 use super::lost_watch::WatchHistory;
 use super::memory_account::MemoryAccount;
-use super::partial_pipeline::make_partial_pipeline_error;
 use super::redirect_loop::RepeatedRedirects;
 use super::refusals::{Refusals, SlotScope};
 use super::reroute::Reroute;
-use super::retry_order::{ExpectedRetries, UnrepeatedRead};
+use super::retry_order::ExpectedRetries;
 use super::self_redirect::Replacement;
 use crate::acl::{Denial, User};
 use crate::clients::Client;
 use crate::clients::Origin;
 use crate::commands::{Fence, QueuedTransaction, Watches};
-use crate::config::split_address;
 use crate::execution::Execution;
 use crate::metadata::Metadata;
 use crate::node::{MemoryState, Node};
@@ -76,6 +74,8 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub(super) last_wait_time: Cell<Time>,
     pub(super) refusals: Refusals,
     pub operation_scope: Option<SlotScope>,
+    /// The cause of the current operation's error reply, unless that is a script's own.
+    pub(super) operation_error: Option<Box<CommandError>>,
     pub memory_account: Arc<MemoryAccount>,
     /// Set if the operation stopped before any write, and can start over once this is reserved.
     pub awaited_reply_bytes: Option<usize>,
@@ -91,7 +91,6 @@ pub(crate) struct SessionState<W = &'static Worker> {
     /// The last self-redirect, if it makes the client replace this connection.
     pub(super) replacement: Option<Box<Replacement>>,
     pub(super) expected_retries: Option<Box<ExpectedRetries>>,
-    pub(super) unrepeated_read: Option<Box<UnrepeatedRead>>,
     pub(super) repeated_redirects: RepeatedRedirects,
     /// A write got UNKNOWNOUTCOME since the last WAIT.
     pub has_unknown_outcome: bool,
@@ -137,6 +136,7 @@ impl SessionState {
             last_wait_time: Cell::new(Time(0)),
             refusals: Refusals::default(),
             operation_scope: None,
+            operation_error: None,
             has_pending_commits: false,
             must_flush_messages: false,
             publication: None,
@@ -144,7 +144,6 @@ impl SessionState {
             reroute: Reroute::default(),
             replacement: None,
             expected_retries: None,
-            unrepeated_read: None,
             repeated_redirects: RepeatedRedirects::default(),
             has_unknown_outcome: false,
             written_slot: None,
@@ -341,41 +340,10 @@ impl SessionState {
         reply: &mut ReplyWriter,
     ) {
         let offset = reply.get_offset();
-        match error {
-            _ if error.is_retryable()
-                && self.would_repeat_write(matches!(error, CommandError::Moved { .. })) =>
-            {
-                make_partial_pipeline_error().write_to(reply)
-            }
-            // ioredis repeats a pipeline only if all its errors have the same text.
-            _ if self.needs_cluster_down(error) => {
-                reply.write_error("CLUSTERDOWN The slot's owner or storage is unavailable")
-            }
-            CommandError::Moved { slot, host, port } if self.needs_ask_redirect(*slot) => {
-                reply.write_error(format!("ASK {slot} {host}:{port}"))
-            }
-            _ => error.write_to(reply),
-        }
+        self.choose_error(error).write_to(reply);
         self.worker.statistics.record_error(&reply.buffer[offset..]);
         if let Some(spec) = spec {
             self.worker.statistics.commands[spec.index].rejection_count.add(1);
-        }
-    }
-
-    /// On a MOVED that names a failed node, ioredis would send the whole range of the slot there, even
-    /// after it has loaded a newer map, and then each command to a random node.
-    fn needs_cluster_down(&self, error: &CommandError) -> bool {
-        match error {
-            CommandError::ClusterDown { .. } => self.client.get_profile().scatters_retries,
-            CommandError::Moved { host, port, .. }
-                if self.client.get_profile().scatters_retries =>
-            {
-                let topology = self.node.get_routing_topology();
-                let nodes = topology.compute_nodes.values();
-                let targets = nodes.filter(|node| split_address(&node.address) == (&**host, *port));
-                targets.map(|node| node.is_down).min() == Some(true)
-            }
-            _ => false,
         }
     }
 

@@ -9,6 +9,8 @@ pub enum Fingerprint {
     Unknown,
     /// No handshake, and command names in lower case. A library that starts with INFO is excluded.
     LowerCaseCommands,
+    /// A handshake that starts with HELLO in lower case.
+    LowerCaseHello,
     /// A handshake with CLIENT ID and then INFO SERVER.
     ClientIdThenServerInfo,
 }
@@ -21,11 +23,12 @@ impl Fingerprint {
         spec: &CommandSpec,
         arguments: &[&[u8]],
     ) -> Self {
-        use ServerCommand::{ClientId, Hello, Info};
+        use ServerCommand::{ClientId, Info};
         match (previous.map(|spec| spec.handler), arguments) {
+            (None, [b"hello", ..]) => Self::LowerCaseHello,
             (None, [name, ..])
                 if name.iter().all(u8::is_ascii_lowercase)
-                    && !matches!(spec.handler, Handler::Server(Hello | Info)) =>
+                    && !matches!(spec.handler, Handler::Server(Info)) =>
             {
                 Self::LowerCaseCommands
             }

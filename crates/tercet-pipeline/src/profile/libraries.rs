@@ -33,6 +33,7 @@ impl ClientIdentity {
             ("", _) => match self.fingerprint {
                 Fingerprint::Unknown => &UNNAMED,
                 Fingerprint::LowerCaseCommands => &REDIS_RB_4,
+                Fingerprint::LowerCaseHello => &UNNAMED_GO_REDIS,
                 Fingerprint::ClientIdThenServerInfo => &FRED,
             },
             ("go-redis", _) => &GO_REDIS,
@@ -49,6 +50,7 @@ impl ClientIdentity {
             ("redis-py", "5" | "6") => &REDIS_PY_6,
             ("redis-py", _) => &REDIS_PY,
             ("redis-rs", _) => &REDIS_RS,
+            ("predis" | "rueidis", _) => &CONFORMING,
             ("SE.Redis", _) => &STACK_EXCHANGE,
             ("valkey-py", _) => &VALKEY_PY,
             _ if name.starts_with("Glide") => &GLIDE,
@@ -66,6 +68,8 @@ const CONFORMING: ClientProfile = ClientProfile {
     unconfirmed_error: UnconfirmedError::ClusterDown,
     move_policy: MovePolicy::Unsubscribe,
     shard_subscriber: ShardSubscriber::Owner,
+    repeats_pipeline_after_first_error: false,
+    repeats_writes_after_cluster_down: false,
     scatters_retries: false,
     stays_after_cluster_down: false,
     asks_same_node_for_map: false,
@@ -81,9 +85,12 @@ const CONFORMING: ClientProfile = ClientProfile {
     may_inspect_listed_keys: false,
 };
 
-/// A library whose name is not in the table. It gets no reply or push that Redis would not send, and
-/// its connection is assumed to be shared.
-const UNKNOWN: ClientProfile = CONFORMING;
+/// A library whose name is not in the table. Several known ones repeat a whole pipeline, so this may.
+const UNKNOWN: ClientProfile = ClientProfile {
+    pipeline_retry: PipelineRetry::WholeAfterAnyRefusal,
+    forwarding: Some(Policy::WHOLE_PIPELINES),
+    ..CONFORMING
+};
 
 /// redis-cli, phpredis and early versions of ioredis 5, among others.
 const UNNAMED: ClientProfile = ClientProfile {
@@ -116,9 +123,14 @@ const GO_REDIS: ClientProfile = ClientProfile {
     callers: Callers::One,
     move_policy: MovePolicy::Keep,
     shard_subscriber: ShardSubscriber::AnyNode,
+    repeats_pipeline_after_first_error: true,
     repeats_queued_commands_singly: true,
     ..CONFORMING
 };
+
+/// go-redis sends no name before version 9.1, or with `DisableIdentity`.
+const UNNAMED_GO_REDIS: ClientProfile =
+    ClientProfile { repeats_pipeline_after_first_error: true, ..UNNAMED };
 
 const IOREDIS: ClientProfile = ClientProfile {
     pipeline_retry: PipelineRetry::WholeIfErrorsAreEqual,
@@ -132,7 +144,8 @@ const IOREDIS: ClientProfile = ClientProfile {
 };
 
 const IOREDIS_5: ClientProfile = ClientProfile {
-    self_redirect_retry: SelfRedirectRetry::OnSameConnection,
+    // It repeats the read on the same connection, behind the writes that it has sent meanwhile.
+    self_redirect_retry: SelfRedirectRetry::Unsupported,
     // It can also take `sunsubscribe` for a reply, and throw an uncaught exception.
     move_policy: MovePolicy::CloseConnection,
     ..IOREDIS
@@ -210,6 +223,7 @@ const VALKEY_PY: ClientProfile = ClientProfile {
     move_policy: MovePolicy::Keep,
     shard_subscriber: ShardSubscriber::AnyNode,
     stays_after_cluster_down: true,
+    repeats_writes_after_cluster_down: true,
     drops_failed_node_in_scan: true,
     ..CONFORMING
 };

@@ -26,12 +26,10 @@ pub enum PipelineRetry {
 /// How the library repeats a read whose MOVED names the same node. It then reloads its slot map.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SelfRedirectRetry {
-    /// It gets no such redirect after a takeover.
+    /// Not known to be safe, so it gets no such redirect after a takeover.
     Unsupported,
     /// Before its caller's next request.
     InOrder,
-    /// On the same connection, behind the requests that it has sent meanwhile.
-    OnSameConnection,
     /// On a connection that replaces the redirected one.
     OnNewConnection,
 }
@@ -94,6 +92,11 @@ pub struct ClientProfile {
     pub unconfirmed_error: UnconfirmedError,
     pub move_policy: MovePolicy,
     pub shard_subscriber: ShardSubscriber,
+    /// If a node's first reply is TRYAGAIN or CLUSTERDOWN, it repeats all of that node's requests.
+    pub repeats_pipeline_after_first_error: bool,
+    /// After CLUSTERDOWN in a pipeline it repeats writes that have or may have taken effect, also on
+    /// other nodes. After TRYAGAIN it repeats only the refused requests.
+    pub repeats_writes_after_cluster_down: bool,
     /// After TRYAGAIN, or a MOVED that names a failed node, it sends each request to a random node.
     pub scatters_retries: bool,
     /// After CLUSTERDOWN it asks no other node for the map, and would stay in a partitioned zone.
@@ -137,11 +140,5 @@ impl ClientProfile {
             PipelineRetry::WholeAfterRedirect => is_redirect,
             PipelineRetry::RefusedRequests | PipelineRetry::WholeIfErrorsAreEqual => false,
         }
-    }
-
-    /// Whether the retry of a self-redirected read can follow its caller's later requests.
-    pub fn reorders_self_redirected_read(&self) -> bool {
-        use SelfRedirectRetry::*;
-        matches!(self.self_redirect_retry, OnSameConnection | OnNewConnection)
     }
 }

@@ -17,6 +17,7 @@ mod key_statistics;
 mod keyspace;
 mod large_keys;
 mod large_replies;
+mod library_retries;
 mod loading_keys;
 mod many_arguments;
 mod map_reload;

@@ -160,40 +160,16 @@ fn ioredis_is_not_redirected_to_a_failed_node() {
     });
 }
 
+/// It would repeat the read on the same connection, behind the writes that it has sent meanwhile.
 #[test]
-fn write_in_flight_does_not_overtake_a_read_that_is_redirected_to_the_same_node() {
+fn read_of_ioredis_5_is_not_redirected_to_the_same_node() {
     let cluster = Cluster::start();
-    let mut client =
-        Client::connect_to_owner(&cluster, HEALTHY_KEY).set_library("ioredis", "5.11.1");
+    let [mut client, mut newer_client] = ["5.11.1", "6.2.0"].map(|version| {
+        Client::connect_to_owner(&cluster, HEALTHY_KEY).set_library("ioredis", version)
+    });
     pause_owner(&cluster);
-    client.assert_replies("GET a", "-MOVED...");
-    tercet_testkit::expect_known_failure(match client.call("DEL a").as_integer() {
-        Some(_) => Err("DEL executed before the retry of GET".into()),
-        None => Ok(()),
-    });
-}
-
-#[test]
-fn repeated_read_of_ioredis_5_fails_if_a_write_of_its_key_has_overtaken_it() {
-    Cluster::builder().retry_until("the read is repeated in time", |cluster| {
-        let [mut client, mut sequential_client] = [(); 2].map(|()| {
-            Client::connect_to_owner(&cluster, HEALTHY_KEY).set_library("ioredis", "5.11.1")
-        });
-        pause_owner(&cluster);
-        sequential_client.assert_replies("EXISTS a", "-MOVED...");
-        sequential_client.assert_replies("INCR {a}other\nEXISTS a", "1 | 0");
-        sequential_client.assert_replies("INCR a\nEXISTS a", "1 | 1");
-        let start = std::time::Instant::now();
-        client.assert_replies("GET a", "-MOVED...");
-        client.assert_replies("DEL a\nSTRLEN a\nGET a", "1 | 0");
-        let reply = client.receive();
-        let is_in_time = start.elapsed().as_secs() < 1;
-        if is_in_time {
-            assert!(format!("{reply:?}").starts_with("-UNKNOWNOUTCOME"), "GET returned {reply:?}");
-            client.assert_replies("GET a", "null");
-        }
-        is_in_time
-    });
+    newer_client.assert_replies("EXISTS a", "-MOVED...");
+    client.assert_replies("GET a", "null");
 }
 
 #[test]

@@ -150,20 +150,20 @@ fn check_no_redirect(client: Client) -> Result<(), String> {
         let reply = client.call("SET k v");
         match reply.as_error().unwrap() {
             error if error.starts_with("MOVED") => return Err(error.into()),
-            error => assert!(error.starts_with("CLUSTERDOWN"), "{error}"),
+            error => assert!(error.starts_with("TRYAGAIN"), "{error}"),
         }
     }
     Ok(())
 }
 
 #[test]
-fn redis_py_gets_clusterdown_after_two_zones_have_crashed() {
+fn redis_py_gets_no_redirect_after_two_zones_have_crashed() {
     let cluster = Cluster::start();
     check_no_redirect(connect_to_isolated_owner(&cluster, Cluster::kill)).unwrap();
 }
 
 #[test]
-fn redis_py_gets_clusterdown_while_two_zones_are_silent() {
+fn redis_py_gets_no_redirect_while_two_zones_are_silent() {
     let cluster = Cluster::start();
     let client = connect_to_isolated_owner(&cluster, Cluster::pause);
     tercet_testkit::allow_known_failure(check_no_redirect(client));

@@ -1,0 +1,116 @@
+//! No error makes a library repeat a write that was executed, or may have been.
+
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_for_value};
+
+use crate::support::{Client, drain_owner, start_single_node};
+use crate::uncommitted_writes::{pause_all_threads, resume_storage};
+
+/// Sends `pipeline` as `library` while two storage nodes are paused, and returns each reply's error
+/// code. Repeats that until a write of the pipeline executes before the lease ends.
+fn run_without_quorum(cluster: &Cluster, library: (&str, &str), pipeline: &str) -> Vec<String> {
+    wait_for_value("an execution within the lease", DEFAULT_TIMEOUT, || {
+        for key in ["a", "b"] {
+            cluster.connect().call_until_success(["SET", key, "0"]);
+        }
+        let mut client = Client::connect_to_first(cluster).set_library(library.0, library.1);
+        for &index in &cluster.find_nodes(Role::Storage)[..2] {
+            pause_all_threads(cluster, index);
+        }
+        client.send(pipeline);
+        let codes = Vec::from_iter(pipeline.lines().map(|_| {
+            let reply = client.receive();
+            reply.as_error().and_then(|error| error.split(' ').next()).unwrap_or("none").to_owned()
+        }));
+        resume_storage(cluster);
+        codes.iter().any(|code| code == "UNKNOWNOUTCOME").then_some(codes)
+    })
+}
+
+/// go-redis sends all of a node's commands again if the first gets TRYAGAIN or CLUSTERDOWN.
+#[test]
+fn refused_fetch_refuses_the_whole_pipeline_of_go_redis() {
+    let mut cluster = start_single_node();
+    let fill = "for n = 1, 20000 do redis.call('ZADD', KEYS[1], n, string.rep('x', 1000) .. n) end";
+    cluster.connect().call_until_success(["EVAL", fill, "1", "board"]);
+    let index = cluster.find_nodes(Role::Compute)[0];
+    cluster.node_mut(index).set_flag("--max-load-rate", "1MB");
+    cluster.restart(index);
+    for key in ["{board}absent", "count"] {
+        cluster.connect().call_until_success(["GET", key]);
+    }
+    let pipeline = "ZCOUNT board 1 5\nINCR count\nPUBLISH channel x";
+    let named_client = Client::connect_to_first(&cluster).set_library("go-redis(,go1.26)", "9.24");
+    // Before version 9.1, and with `DisableIdentity`, it sends no name.
+    let mut unnamed_client = Client::connect_to_first(&cluster);
+    unnamed_client.call("hello 3");
+    for mut client in [named_client, unnamed_client] {
+        client.assert_replies(pipeline, "-TRYAGAIN... | -TRYAGAIN... | -TRYAGAIN...");
+        client.wait_for_reply("EXISTS count", "0");
+    }
+    let mut other_client = Client::connect_to_first(&cluster).set_library("rueidis", "1.0");
+    other_client.assert_replies(pipeline, "-TRYAGAIN... | 1 | 0");
+}
+
+#[test]
+fn unconfirmed_read_of_go_redis_is_not_retryable_before_a_write_to_another_slot() {
+    let cluster = start_single_node();
+    let codes = run_without_quorum(&cluster, ("go-redis", "9.24"), "GET a\nINCR b\nGET a");
+    assert_eq!(codes, ["UNKNOWNOUTCOME", "UNKNOWNOUTCOME", "CLUSTERDOWN"]);
+    let codes = run_without_quorum(&cluster, ("rueidis", "1.0"), "GET a\nINCR b");
+    assert_eq!(codes, ["CLUSTERDOWN", "UNKNOWNOUTCOME"]);
+}
+
+/// After CLUSTERDOWN, redis-py 8 sends every command that got any error again, and the others their
+/// whole pipeline, to all nodes.
+#[test]
+fn python_libraries_get_clusterdown_only_for_a_transaction() {
+    let cluster = start_single_node();
+    for library in [("valkey-py", "6.2"), ("redis-py", "6.4"), ("redis-py", "8.2")] {
+        let pipeline = "GET a\nINCR b\nEVAL 'return redis.call(\"GET\", KEYS[1])' 1 b";
+        let codes = run_without_quorum(&cluster, library, pipeline);
+        assert_eq!(codes, ["TRYAGAIN", "UNKNOWNOUTCOME", "TRYAGAIN"], "{library:?}");
+    }
+    cluster.find_nodes(Role::Storage).into_iter().for_each(|index| cluster.kill(index));
+    let connect = || Client::connect_to_first(&cluster);
+    connect().wait_for_reply("GET a", "CLUSTERDOWN");
+    wait_for_value("a connection that stays open", DEFAULT_TIMEOUT, || {
+        cluster.read_log(cluster.find_nodes(Role::Compute)[0]).find("no slot has a lease")
+    });
+    let mut client = connect().set_library("valkey-py", "6.2");
+    client.assert_replies("SET a 1", "-TRYAGAIN...");
+    let mut client = connect().set_library("valkey-py", "6.2");
+    client.assert_replies("MULTI\nSET a 1\nEXEC", "+OK | +QUEUED | -CLUSTERDOWN...");
+}
+
+#[test]
+fn unknown_library_gets_no_redirect_behind_an_executed_write() {
+    let cluster = Cluster::start();
+    let mut client = Client::connect_to_owner(&cluster, "a").set_library("unknown", "1");
+    client.assert_replies("INCR a\nBLPOP {a}list 0", "1");
+    drain_owner(&cluster, "a");
+    client.assert_received("-ERR The command was not executed...");
+}
+
+/// The write has committed and left the pending replies when the confirmation of the read fails.
+#[test]
+fn unconfirmed_read_behind_a_committed_write_is_not_retryable_for_redis_rs() {
+    let cluster = start_single_node();
+    let error = wait_for_value("a read within the lease", DEFAULT_TIMEOUT, || {
+        cluster.connect().call_until_success(["SET", "a", "0"]);
+        let mut client = Client::connect_to_first(&cluster).set_library("redis-rs", "1.8");
+        // The incomplete request shows that the pipeline continues.
+        client.0.send_raw(b"INCR a\nGET").unwrap();
+        client.assert_received("1");
+        for &index in &cluster.find_nodes(Role::Storage)[..2] {
+            pause_all_threads(&cluster, index);
+        }
+        let mut observer = Client::connect_to_first(&cluster);
+        let hit_count = observer.read_info_counter("keyspace_hits");
+        let reply = client.call(" a");
+        resume_storage(&cluster);
+        let was_executed =
+            Client::connect_to_first(&cluster).read_info_counter("keyspace_hits") > hit_count;
+        was_executed.then_some(reply)
+    });
+    assert!(format!("{error:?}").starts_with("-ERR The command was not executed"), "{error:?}");
+}
