@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::fmt::{self, Display, Formatter};
 use std::ops::RangeInclusive;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tercet_cluster::ClusterId;
 
+use crate::failure::is_damage;
 use crate::format::{
-    Frame, Manifest, format_manifest_path, format_time, is_object_name, parse_backup_name,
-    parse_continuation_path,
+    Frame, Manifest, decode_object, format_manifest_path, format_time, is_object_name,
+    parse_backup_name, parse_continuation_path,
 };
 use crate::location::Location;
 use crate::metadata_history::MetadataHistory;
@@ -28,7 +29,7 @@ pub struct Backup {
     pub first_optional_increment: Option<usize>,
     stored_bytes: u64,
     /// Why the manifest after `manifests` is unreadable, if there is one.
-    pub damage: Option<anyhow::Error>,
+    pub read_error: Option<anyhow::Error>,
 }
 
 /// The names of complete and incomplete backups, oldest first.
@@ -103,11 +104,9 @@ async fn read_manifest(
 ) -> Result<(Manifest, usize)> {
     let path = format_manifest_path(name, increment);
     let contents = location.read_object(&path).await?;
-    let manifest = Manifest::decode(&contents);
-    Ok((
-        manifest.with_context(|| format!("cannot decode {}/{path}", location.name))?,
-        contents.len(),
-    ))
+    let manifest =
+        decode_object(&format!("{}/{path}", location.name), &contents, Manifest::decode)?;
+    Ok((manifest, contents.len()))
 }
 
 /// Returns `None` if the snapshot was never completed.
@@ -209,7 +208,7 @@ impl Backup {
                 }
                 Err(error) if backup.manifests.is_empty() => return Err(error),
                 Err(error) => {
-                    backup.damage = Some(error);
+                    backup.read_error = Some(error);
                     break;
                 }
             }
@@ -224,10 +223,12 @@ impl Backup {
         let paths = Vec::from_iter(candidates.iter().map(|(_, path)| path.clone()));
         // These end with disputed times, so each can be later than any other backup.
         let mut undated_names = Vec::new();
+        // The first failure to read a backup that may be intact, and may cover the time.
+        let mut read_error = None;
         let backup = loop {
             let Some((max_time_ms, name)) = candidates.pop() else { break None };
             let Some(mut backup) = Self::load(location, name).await? else { continue };
-            if selection.time_ms.is_none() && backup.damage.is_none() {
+            if selection.time_ms.is_none() && backup.read_error.is_none() {
                 if backup.get_last_manifest().is_time_disputed {
                     let end = Some((&*backup.name, backup.manifests.len()));
                     // That continuation has all of its increments.
@@ -245,16 +246,18 @@ impl Backup {
             if selection.time_ms.is_none_or(|time_ms| backup.limit_to(time_ms)) {
                 break Some(backup);
             }
-            if let Some(error) = backup.damage {
+            if let Some(error) = backup.read_error {
                 tracing::warn!(name = backup.name, "a backup is partly unreadable: {error:#}");
+                read_error = read_error.or(Some(error).filter(|error| !is_damage(error)));
             }
         };
-        let mut backup = backup.with_context(|| {
-            format!(
+        let Some(mut backup) = backup else {
+            read_error.map_or(Ok(()), Err)?;
+            bail!(
                 "{} has no complete backup{selection}; `tercet list-backups` shows what it has",
                 location.name
-            )
-        })?;
+            );
+        };
         if let Some(name) = undated_names.iter().find(|&name| *name != backup.name) {
             let [other, name] = [&backup.name, name].map(|path| format_exact_name(path));
             bail!(
@@ -262,7 +265,8 @@ impl Backup {
             );
         }
         // The readable increments alone would silently lack the latest writes.
-        if let Some(error) = backup.damage.take().filter(|_| selection.time_ms.is_none()) {
+        if let Some(error) = backup.read_error.take().filter(|_| selection.time_ms.is_none()) {
+            ensure!(is_damage(&error), error);
             return Err(error.context(format!(
                 "backup {} is readable only up to {}; pass an earlier --time, select another backup with --backup-name, or remove its manifests from number {} on",
                 backup.name,

@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 use tercet_log::{Epoch, Lsn, SLOT_COUNT, Slot};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::failure::Damage;
+
 const MAGIC: [u8; 4] = *b"TCTB";
 const FORMAT_VERSION: u32 = 2;
 const COMPRESSION_LEVEL: i32 = 1;
@@ -232,6 +234,14 @@ fn split_header(input: &[u8]) -> Result<(u32, &[u8])> {
     Ok((version, body))
 }
 
+/// Decodes a manifest or a checkpoint. One that a later release may have written is not damaged.
+pub fn decode_object<T>(name: &str, input: &[u8], decode: fn(&[u8]) -> Result<T>) -> Result<T> {
+    let version = input.strip_prefix(&MAGIC).and_then(<[u8]>::first_chunk);
+    let is_newer = version.is_some_and(|&version| u32::from_le_bytes(version) > FORMAT_VERSION);
+    let message = format!("cannot decode {name}");
+    if is_newer { decode(input).context(message) } else { decode(input).context(Damage(message)) }
+}
+
 impl Manifest {
     pub fn encode(&self) -> Result<Vec<u8>> {
         Ok(match &self.extension {
@@ -354,6 +364,15 @@ mod tests {
     fn manifest_rejects_every_bit_flip_and_truncation() {
         check_encoding(None);
         check_encoding(Some(Extension { metadata_confirmed_ms: 4, ..Extension::default() }));
+    }
+
+    #[test]
+    fn later_format_is_no_damage() {
+        let is_damage = |version| {
+            let result = decode_object("manifest", &add_header(version, &[]), Manifest::decode);
+            crate::failure::is_damage(&result.unwrap_err())
+        };
+        assert_eq!([FORMAT_VERSION, FORMAT_VERSION + 1].map(is_damage), [true, false]);
     }
 
     fn check_encoding(extension: Option<Extension>) {

@@ -12,6 +12,7 @@
 
 mod backup;
 mod catalog;
+mod failure;
 mod format;
 #[cfg(test)]
 mod golden_tests;

@@ -8,17 +8,22 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::client::HttpError;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{
+    ClientConfigKey, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
+};
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::failure::{Damage, is_damage, is_transient};
 
 const FIRST_TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_TRANSFER_TIMEOUT: Duration = Duration::from_mins(32);
-const MAX_LISTING_RETRY_COUNT: u32 = 5;
-const FIRST_LISTING_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A continuous backup must resume before the storage nodes drop the log.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct LocationArgs {
@@ -28,6 +33,10 @@ pub struct LocationArgs {
     /// Get S3 credentials from the instance, task or pod role instead of AWS_ACCESS_KEY_ID
     #[arg(long)]
     pub s3_role_credentials: bool,
+
+    /// How long to repeat a request to the location after throttling, server errors or network errors
+    #[arg(long, value_name = "DURATION", default_value = "5m", value_parser = humantime::parse_duration)]
+    pub location_timeout: Duration,
 }
 
 #[derive(Clone)]
@@ -38,6 +47,7 @@ pub struct Location {
     directory: Option<PathBuf>,
     /// Doubles whenever a transfer exceeds it, so that a slow link is not taken for a dead one.
     transfer_timeout: Arc<Mutex<Duration>>,
+    retry_timeout: Duration,
 }
 
 impl Location {
@@ -49,6 +59,8 @@ impl Location {
                 ensure!(!bucket.is_empty(), "the bucket name is empty");
                 let builder = AmazonS3Builder::from_env()
                     .with_bucket_name(bucket)
+                    // These only hide a closed idle connection. `transfer` retries by time.
+                    .with_retry(RetryConfig { max_retries: 2, ..RetryConfig::default() })
                     // The default of 30 s covers a whole object, and `transfer` has its own.
                     .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h");
                 check_credentials(&builder, args.s3_role_credentials)?;
@@ -66,16 +78,41 @@ impl Location {
         };
         let store = open_store().with_context(|| format!("cannot open backup location {name}"))?;
         let directory = (!name.contains("://")).then(|| name.into());
-        Ok(Self { directory, ..Self::new(store, name.trim_end_matches('/').to_owned()) })
+        let location = Self::new(store, name.trim_end_matches('/').to_owned());
+        Ok(Self { directory, retry_timeout: args.location_timeout, ..location })
     }
 
     pub fn new(store: Arc<dyn ObjectStore>, name: String) -> Self {
         let transfer_timeout = Arc::new(Mutex::new(FIRST_TRANSFER_TIMEOUT));
-        Self { store, name, directory: None, transfer_timeout }
+        Self { store, name, directory: None, transfer_timeout, retry_timeout: Duration::ZERO }
     }
 
-    /// Repeats `attempt`, which must be idempotent, with longer timeouts.
+    /// Repeats `attempt`, which must be idempotent, until it has had transient errors for `retry_timeout`.
     async fn transfer<T, F>(&self, attempt: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        let mut first_failure_time = None;
+        loop {
+            let error = match self.transfer_with_timeouts(&attempt).await {
+                Err(error) if is_transient(&error) => error,
+                result => return result,
+            };
+            let elapsed = first_failure_time.get_or_insert_with(Instant::now).elapsed();
+            if elapsed >= self.retry_timeout {
+                let timeout = self.retry_timeout;
+                return Err(
+                    error.context(format!("retries failed for --location-timeout {timeout:?}"))
+                );
+            }
+            tracing::warn!("a request to {} failed; retrying: {error}", self.name);
+            let delay = elapsed.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+            sleep(rand::random_range(delay / 2..=delay)).await;
+        }
+    }
+
+    /// Repeats `attempt` with longer timeouts.
+    async fn transfer_with_timeouts<T, F>(&self, attempt: impl Fn() -> F) -> Result<T>
     where
         F: Future<Output = object_store::Result<T>>,
     {
@@ -111,13 +148,17 @@ impl Location {
     pub async fn read_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
         let object = path.into();
         let result = self.transfer(|| self.store.get_range(&object, range.clone())).await;
-        let contents = result.with_context(|| self.describe_failure("read", path))?;
-        ensure!(
-            contents.len() as u64 == range.end - range.start,
-            "{}/{path} is truncated",
-            self.name
-        );
-        Ok(contents)
+        let is_truncated = match &result {
+            Ok(contents) => contents.len() as u64 != range.end - range.start,
+            Err(error) if is_damage(error) || is_transient(error) => false,
+            // Each store has its own error for a range past the end.
+            Err(_) => self
+                .transfer(|| self.store.head(&object))
+                .await
+                .is_ok_and(|object| object.size < range.end),
+        };
+        ensure!(!is_truncated, Damage(format!("{}/{path} is truncated", self.name)));
+        result.with_context(|| self.describe_failure("read", path))
     }
 
     pub async fn has_object(&self, path: &str) -> Result<bool> {
@@ -161,17 +202,8 @@ impl Location {
 
     async fn list_directory(&self, path: &str) -> Result<ListResult> {
         let prefix = path.into();
-        let mut retry_count = 0;
-        loop {
-            match self.transfer(|| self.store.list_with_delimiter(Some(&prefix))).await {
-                Err(error) if is_body_error(&error) && retry_count < MAX_LISTING_RETRY_COUNT => {
-                    tracing::warn!("a listing was interrupted; repeating it: {error}");
-                    tokio::time::sleep(FIRST_LISTING_RETRY_DELAY * (1 << retry_count)).await;
-                    retry_count += 1;
-                }
-                result => return result.with_context(|| self.describe_failure("list", path)),
-            }
-        }
+        let result = self.transfer(|| self.store.list_with_delimiter(Some(&prefix))).await;
+        result.with_context(|| self.describe_failure("list", path))
     }
 
     /// Returns the name of each object in `path`, and the Unix time of its last write.
@@ -193,13 +225,6 @@ impl Location {
         names.sort_unstable();
         Ok(names)
     }
-}
-
-/// The S3 client repeats failed requests and resumes objects, but not the body of a listing. Only
-/// the message distinguishes that error from one that it has already repeated.
-fn is_body_error(error: &anyhow::Error) -> bool {
-    error.chain().any(|cause| cause.is::<HttpError>())
-        && error.to_string().contains("list response body")
 }
 
 /// Returns whether the object exists.

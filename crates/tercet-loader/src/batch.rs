@@ -32,6 +32,8 @@ pub struct Batch {
     pub start_time: Instant,
     /// Whether the slot's keys are deleted before the writes.
     pub clears_slot: bool,
+    /// Whether it must fail rather than be split into several transactions.
+    pub is_atomic: bool,
     items: Vec<Item>,
     /// The key and data of each item.
     bytes: Vec<u8>,
@@ -43,7 +45,8 @@ fn decode_data(key: &[u8], data: &[u8]) -> Result<RdbValue<'static>> {
 
 impl Batch {
     pub fn new(clears_slot: bool) -> Self {
-        Self { start_time: Instant::now(), clears_slot, items: Vec::new(), bytes: Vec::new() }
+        let (items, bytes) = Default::default();
+        Self { start_time: Instant::now(), clears_slot, is_atomic: false, items, bytes }
     }
 
     pub fn get_size_bytes(&self) -> usize {

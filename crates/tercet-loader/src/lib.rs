@@ -8,6 +8,7 @@ mod clock;
 mod cluster_client;
 mod connection;
 mod guard;
+mod listing;
 mod loader;
 mod pipeline;
 mod queue;

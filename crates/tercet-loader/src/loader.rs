@@ -1,20 +1,17 @@
 //! The writers of one import or restore, from the check for an empty cluster to the clean-up.
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use tercet_resp::{SLOT_COUNT, Value};
+use anyhow::{Context, Result, bail};
+use tercet_resp::Value;
 use tokio::task::JoinSet;
 
 use crate::clock::{read_import_clock, release_import_clock};
 use crate::guard::{GUARD_TTL_MS, Guard};
 use crate::writer::{Markers, SlotWriter, execute_all};
-use crate::{
-    ClusterClient, Pipeline, Retry, StopSignals, UnconfirmedKeys, WriteQueue, quote_bytes,
-};
+use crate::{ClusterClient, Pipeline, StopSignals, UnconfirmedKeys, WriteQueue, quote_bytes};
 
 const GUARD_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -93,27 +90,11 @@ impl Loader {
         self.check_guards().await
     }
 
-    /// Guards, whether of this run or of a killed one, do not count as keys.
     async fn check_empty(&self, config: &LoaderConfig) -> Result<()> {
         if config.overwrites {
             return Ok(());
         }
-        let mut retry = Retry::default();
-        let key_count = loop {
-            let encode = |slot| self.markers.get_guard(slot).encode_query("EXISTS");
-            let replies = execute_all(&self.client, (0..SLOT_COUNT).map(encode).collect()).await?;
-            let guard_count = replies.iter().filter(|reply| reply.as_integer() == Some(1)).count();
-            match self.client.count_keys().await?.checked_sub(guard_count as u64) {
-                Some(key_count) => break key_count,
-                None => retry.wait_after(io::Error::other("DBSIZE omits a slot").into()).await?,
-            }
-        };
-        ensure!(
-            key_count == 0,
-            "the cluster has {key_count} keys; {}",
-            config.nonempty_cluster_advice
-        );
-        Ok(())
+        self.client.check_empty(config.nonempty_cluster_advice).await
     }
 
     async fn check_guards(&self) -> Result<()> {

@@ -60,6 +60,28 @@ impl Drop for ReplacementWriter<'_> {
     }
 }
 
+impl WriteQueue {
+    /// Executes the commands of each key in one transaction, after all queued writes. Nothing else may
+    /// queue writes meanwhile.
+    pub async fn write_atomically<'a>(
+        &self,
+        slot: u16,
+        writes: impl Iterator<Item = (&'a [u8], &'a Pipeline)>,
+    ) {
+        let mut batch = Batch::new(false);
+        batch.is_atomic = true;
+        for (key, commands) in writes {
+            commands
+                .iter_requests()
+                .for_each(|request| batch.add_write(Write::Command, key, request));
+        }
+        // An empty queue takes any batch without blocking the thread.
+        self.wait_until_empty().await;
+        self.push_batch(slot, batch);
+        self.wait_until_empty().await;
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;

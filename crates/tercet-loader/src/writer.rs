@@ -244,7 +244,9 @@ impl SlotWriter {
             }
             // A short command, such as BITOP, can log a large value.
             Outcome::Refused(_, error)
-                if error.starts_with(RECORD_SIZE_ERROR) && batch.count_writes() > 1 =>
+                if error.starts_with(RECORD_SIZE_ERROR)
+                    && batch.count_writes() > 1
+                    && !batch.is_atomic =>
             {
                 for part in batch.split_writes(SPLIT_PART_COUNT) {
                     Box::pin(self.write_batch(permit, &part)).await?;

@@ -1,5 +1,7 @@
-//! Writes one increment: advances every slot past the writes acknowledged before it started.
+//! Writes one increment: advances every slot past the writes acknowledged before it started, and
+//! ends all slots at one time.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -7,23 +9,26 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use tercet_loader::CONTROLLER_TIMEOUT;
-use tercet_log::SlotRange;
+use tercet_log::{Lsn, Slot, SlotRange};
 use tercet_net::clock::read_wall_clock_ms;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use super::BackupArgs;
 use super::metadata::MetadataTracker;
 use super::object_writer::{Destination, ObjectWriter};
 use super::progress::Progress;
 use super::reservation::Reservation;
 use super::resumption::acquire_continuation;
 use crate::format::{
-    Checkpoint, Manifest, compute_digests, format_checkpoint_path, format_manifest_path,
+    Checkpoint, Frame, Manifest, compute_digests, format_checkpoint_path, format_manifest_path,
 };
 use crate::location::Location;
-use crate::reader::{ItemSink, MAX_DIFFERENCE_MS, Source, estimate_time_ms};
+use crate::reader::{Cut, ItemSink, MAX_DIFFERENCE_MS, Round, Source, estimate_time_ms};
 
 /// Archiving goes on without the controllers, so most increments wait only this long for them.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Each further one means that the log has expired during the previous round.
+const MAX_ROUND_COUNT: usize = 10;
 
 /// What an increment adds to its backup.
 #[derive(Clone, Copy)]
@@ -43,11 +48,14 @@ pub struct BackupWriter {
     source: Source,
     /// The longest time without progress, whatever the cause.
     progress_timeout: Duration,
+    is_continuous: bool,
     destination: Destination,
     pub progress: Progress,
     metadata: MetadataTracker,
     /// As of the last complete increment.
     checkpoint: Checkpoint,
+    /// [`Round::end_lsns`] of that increment.
+    end_lsns: BTreeMap<Slot, Lsn>,
     /// [`Source::dispute_count`] at the end of that increment.
     dispute_count: u64,
     /// A failed write may still take effect, so it is repeated with the same contents.
@@ -56,44 +64,45 @@ pub struct BackupWriter {
 
 impl BackupWriter {
     pub async fn create(
+        args: &BackupArgs,
         source: Source,
         location: &Location,
         progress: Progress,
-        progress_timeout: Duration,
     ) -> Result<Self> {
+        let progress_timeout = args.progress_timeout;
         let metadata = start_tracker(&source).await?;
         let time_ms = *source.read_clock().await?.start();
         let reservation = timeout(progress_timeout, Reservation::acquire(location, time_ms)).await;
         let reservation = reservation.with_context(|| describe_stall(progress_timeout))??;
         let lsns = SlotRange::ALL.iter().map(|slot| (slot, None)).collect();
         let checkpoint = Checkpoint { lsns, ..Checkpoint::default() };
-        Ok(Self::new(source, reservation, checkpoint, metadata, progress, progress_timeout))
+        Ok(Self::new(args, source, reservation, checkpoint, metadata, progress))
     }
 
     /// Continues the backup of an earlier command. Its increments fail rather than take snapshots.
     pub async fn resume(
+        args: &BackupArgs,
         source: Source,
         location: &Location,
-        (path, last_increment): (String, usize),
+        (path, last_increment): &(String, usize),
         progress: Progress,
-        progress_timeout: Duration,
     ) -> Result<Self> {
         let metadata = start_tracker(&source).await?;
         let acquire =
-            timeout(progress_timeout, acquire_continuation(location, &path, last_increment));
+            timeout(args.progress_timeout, acquire_continuation(location, path, *last_increment));
         let (reservation, checkpoint) = acquire.await??;
         metadata.rebase_changes(&checkpoint.metadata_digests, checkpoint.metadata_confirmed_ms);
         let source = Source { takes_snapshots: false, verifies_positions: true, ..source };
-        Ok(Self::new(source, reservation, checkpoint, metadata, progress, progress_timeout))
+        Ok(Self::new(args, source, reservation, checkpoint, metadata, progress))
     }
 
     fn new(
+        args: &BackupArgs,
         source: Source,
         reservation: Reservation,
         checkpoint: Checkpoint,
         metadata: MetadataTracker,
         progress: Progress,
-        progress_timeout: Duration,
     ) -> Self {
         Self {
             name: reservation.backup_name.clone(),
@@ -102,9 +111,11 @@ impl BackupWriter {
                 increment: checkpoint.next_increment,
                 next_object_index: Arc::default(),
                 upload_notifier: Arc::default(),
-                snapshot_retry_timeout: progress_timeout,
+                snapshot_retry_timeout: args.progress_timeout,
             },
-            progress_timeout,
+            progress_timeout: args.progress_timeout,
+            is_continuous: args.continuous,
+            end_lsns: BTreeMap::new(),
             progress,
             metadata,
             checkpoint,
@@ -138,19 +149,53 @@ impl BackupWriter {
         }
     }
 
+    /// Reads until a round ends at one time in all slots. Returns that time, whether the controllers have
+    /// confirmed the metadata since, and the last round with the outputs of all.
+    ///
+    /// The time separates writes only as well as the clocks agree. So the last increment has two rounds,
+    /// and the first decides without a clock which writes were acknowledged before it.
+    async fn read_rounds(&self, is_last: bool) -> Result<(u64, bool, Round<Vec<Frame>>)> {
+        let mut previous = Round {
+            positions: self.checkpoint.lsns.clone(),
+            epochs: self.checkpoint.epochs.clone(),
+            outputs: Vec::new(),
+            has_snapshots: false,
+            end_lsns: self.end_lsns.clone(),
+            tail_items: Vec::new(),
+        };
+        for round_count in 1..=MAX_ROUND_COUNT {
+            let dispute_count = self.source.dispute_count.load(Relaxed);
+            let time_ms = *self.source.read_clock().await?.start();
+            let is_undisputed = self.source.dispute_count.load(Relaxed) == dispute_count;
+            let cut = is_undisputed.then(|| Arc::new(Cut { time_ms, min_lsns: previous.end_lsns }));
+            let source = Source { reads_tails: true, cut, ..self.source.clone() };
+            let read = source.read_checked_slots(&previous.positions, &previous.epochs, || {
+                ObjectWriter::new(self.destination.clone())
+            });
+            let confirm = async {
+                let duration = if is_last { CONTROLLER_TIMEOUT } else { CONFIRMATION_TIMEOUT };
+                Ok(timeout(duration, self.metadata.confirm()).await.is_ok())
+            };
+            let is_first_of_two = is_last && round_count == 1;
+            let confirm = async { if is_first_of_two { Ok(false) } else { confirm.await } };
+            let (mut round, is_metadata_confirmed) = tokio::try_join!(read, confirm)?;
+            let is_complete = !round.has_snapshots && !is_first_of_two;
+            round.has_snapshots |= previous.has_snapshots;
+            round.outputs.splice(..0, previous.outputs);
+            if is_complete {
+                return Ok((time_ms, is_metadata_confirmed, round));
+            }
+            previous = round;
+            // The next time must be later than the timestamp of every write that was read.
+            sleep(Duration::from_millis(MAX_DIFFERENCE_MS)).await;
+        }
+        bail!("the storage nodes dropped unread records during each of {MAX_ROUND_COUNT} snapshots")
+    }
+
     /// Uploads the data, and sets `pending_manifest`.
     async fn copy_increment(&mut self, is_last: bool) -> Result<IncrementSummary> {
-        let source = Source { reads_tails: true, ..self.source.clone() };
-        let start_ms = *source.read_clock().await?.start();
-        let create_writer = || ObjectWriter::new(self.destination.clone());
-        let confirm = async {
-            let duration = if is_last { CONTROLLER_TIMEOUT } else { CONFIRMATION_TIMEOUT };
-            Ok(timeout(duration, self.metadata.confirm()).await.is_ok())
-        };
-        let Checkpoint { lsns, epochs, .. } = &self.checkpoint;
-        let (round, is_metadata_confirmed) =
-            tokio::try_join!(source.read_checked_slots(lsns, epochs, create_writer), confirm)?;
-        let mut tail_writer = create_writer();
+        let (start_ms, is_metadata_confirmed, round) = self.read_rounds(is_last).await?;
+        let (source, mut tail_writer) = (&self.source, ObjectWriter::new(self.destination.clone()));
         for item in round.tail_items {
             tail_writer.add_item(item).await?;
         }
@@ -200,6 +245,7 @@ impl BackupWriter {
         };
         self.pending_manifest = Some((encoded.into(), summary));
         self.dispute_count = dispute_count;
+        self.end_lsns = round.end_lsns;
         let (lsns, epochs) = (round.positions, round.epochs);
         self.checkpoint = Checkpoint {
             next_increment: self.destination.increment + 1,
@@ -215,7 +261,7 @@ impl BackupWriter {
     async fn write_pending_manifest(&mut self) -> Result<()> {
         if let Some((manifest, summary)) = self.pending_manifest.clone() {
             let Destination { reservation, increment, .. } = &self.destination;
-            if self.source.log_read_interval.is_some() {
+            if self.is_continuous {
                 let path = format_checkpoint_path(&self.name, *increment);
                 self.destination.write_object(&path, self.checkpoint.encode()?.into()).await?;
             }

@@ -1,5 +1,6 @@
 //! `tercet backup`.
 
+mod continuation;
 mod increment;
 mod metadata;
 mod object_writer;
@@ -15,10 +16,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use futures_util::future::join_all;
+use continuation::Continuation;
 use increment::{BackupWriter, IncrementSummary};
 use progress::Progress;
-use resumption::find_previous_backups;
 use retention::delete_old_backups;
 use schedule::{MAX_URGENT_INTERVAL, Schedule};
 use tercet_loader::{CONTROLLER_TIMEOUT, connect_to_cluster};
@@ -81,9 +81,7 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
         let (network, controller) = connect_to_cluster(&args.network).await?;
         let source = Source {
             retry_timeout: args.storage_timeout,
-            log_read_interval: args
-                .continuous
-                .then_some(args.archive_interval.min(MAX_URGENT_INTERVAL)),
+            log_read_interval: Some(args.archive_interval.min(MAX_URGENT_INTERVAL)),
             ..Source::new(network, controller)
         };
         let progress = Progress::new(source.clone(), args.continuous);
@@ -126,9 +124,8 @@ async fn create_backup(
     location: &Location,
     progress: &Progress,
 ) -> Result<(BackupWriter, IncrementSummary)> {
-    let create =
-        BackupWriter::create(source.clone(), location, progress.clone(), args.progress_timeout);
-    write_snapshot(args, location, create.await?).await
+    let backup = BackupWriter::create(args, source.clone(), location, progress.clone()).await?;
+    write_snapshot(args, location, backup).await
 }
 
 async fn write_snapshot(
@@ -164,9 +161,7 @@ async fn archive_continuously(
     progress: &Progress,
 ) -> Result<IncrementSummary> {
     let (is_created_sender, is_created) = watch::channel(false);
-    let create =
-        BackupWriter::create(source.clone(), location, progress.clone(), args.progress_timeout);
-    let first = create.await?;
+    let first = BackupWriter::create(args, source.clone(), location, progress.clone()).await?;
     let schedule = &Schedule::start(source.controller.clone());
     let first_name = first.name.clone();
     let create_first = async {
@@ -174,31 +169,9 @@ async fn archive_continuously(
         is_created_sender.send_replace(true);
         anyhow::Ok((backup, signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?))
     };
+    let continuation = Continuation { args, source, location, progress, schedule, is_created };
     let continue_previous = async {
-        let find = find_previous_backups(location, source.cluster_id, &first_name);
-        let continue_backup = |previous| {
-            continue_stopped_backup(
-                args,
-                source,
-                location,
-                progress,
-                schedule,
-                previous,
-                is_created.clone(),
-            )
-        };
-        let result = tokio::time::timeout(args.progress_timeout, find).await;
-        let results = match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-            Ok(backups) => join_all(backups.into_iter().map(continue_backup)).await,
-            Err(error) => vec![Err(error)],
-        };
-        // The latest backup comes first.
-        if results.first().is_some_and(Result::is_err) {
-            progress.record_gap();
-        }
-        for error in results.into_iter().filter_map(Result::err) {
-            tracing::warn!("the times since the previous backup cannot be restored: {error:#}");
-        }
+        continuation.continue_backups(&first_name).await;
         Ok(())
     };
     let (mut backup, mut interrupt, mut terminate) =
@@ -253,38 +226,6 @@ async fn archive_continuously(
     tokio::select! {
         result = archive_until(args, schedule, &mut backup, || true, Phase::Exiting) => result,
         () = wait_for_signal() => anyhow::bail!("stopped before the last increment was complete"),
-    }
-}
-
-/// Appends to the backup of the previous command until the new snapshot has ended, which leaves no
-/// gap. It is not retried, since the new backup waits for it.
-async fn continue_stopped_backup(
-    args: &BackupArgs,
-    source: &Source,
-    location: &Location,
-    progress: &Progress,
-    schedule: &Schedule,
-    previous: (String, usize),
-    mut is_created: watch::Receiver<bool>,
-) -> Result<()> {
-    let resume = BackupWriter::resume(
-        source.clone(),
-        location,
-        previous,
-        progress.clone(),
-        args.progress_timeout,
-    );
-    let mut backup = resume.await?;
-    loop {
-        let is_last = *is_created.borrow_and_update();
-        backup.write_increment(false).await?;
-        if is_last {
-            return Ok(());
-        }
-        tokio::select! {
-            () = schedule.wait_for_next_upload(Instant::now(), args.archive_interval) => {}
-            _ = is_created.changed() => {}
-        }
     }
 }
 

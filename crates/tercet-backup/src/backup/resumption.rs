@@ -5,7 +5,8 @@ use tercet_cluster::ClusterId;
 
 use super::reservation::Reservation;
 use crate::catalog::{find_last_increment, find_latest_path, list_backup_names};
-use crate::format::{Checkpoint, format_checkpoint_path, format_continuation_path};
+use crate::failure::is_damage;
+use crate::format::{Checkpoint, decode_object, format_checkpoint_path, format_continuation_path};
 use crate::location::Location;
 
 /// Returns the path and the last increment of the cluster's latest backup other than `new_name`.
@@ -20,7 +21,11 @@ pub async fn find_previous_backups(
         if location.list_names(&format!("{name}/checkpoints")).await?.is_empty() {
             continue;
         }
-        if let Ok(Some((path, last))) = find_latest_path(location, name).await
+        let latest = match find_latest_path(location, name).await {
+            Err(error) if is_damage(&error) => continue,
+            result => result?,
+        };
+        if let Some((path, last)) = latest
             && last.cluster_id == cluster_id.0
             && let Some(last_increment) = find_last_increment(location, &path).await?
         {
@@ -39,8 +44,8 @@ pub async fn acquire_continuation(
     path: &str,
     last_increment: usize,
 ) -> Result<(Reservation, Checkpoint)> {
-    let contents = location.read_object(&format_checkpoint_path(path, last_increment)).await?;
-    let checkpoint = Checkpoint::decode(&contents)?;
+    let name = format_checkpoint_path(path, last_increment);
+    let checkpoint = decode_object(&name, &location.read_object(&name).await?, Checkpoint::decode)?;
     ensure!(
         checkpoint.next_increment <= last_increment + 1,
         "the checkpoint of {path} is later than its manifest {last_increment}"

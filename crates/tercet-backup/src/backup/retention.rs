@@ -36,7 +36,7 @@ pub async fn delete_old_backups(
             // A slow clock may have dated its end.
             Ok(Some((path, last))) if last.is_time_disputed => {
                 let backup = Backup::load(location, path).await.ok().flatten();
-                backup.filter(|backup| backup.damage.is_none()).is_some_and(|backup| {
+                backup.filter(|backup| backup.read_error.is_none()).is_some_and(|backup| {
                     let time_ms = backup.get_last_undisputed_time().unwrap_or(0);
                     is_older(time_ms.max(last.start_ms), retention)
                 })

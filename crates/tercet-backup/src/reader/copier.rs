@@ -10,7 +10,7 @@ use tercet_log::message::{ReadError, ReadItem, ReadOperation, ReadTarget};
 use tercet_log::{Epoch, HashRange, NodeId, Record, RecordKind, Slot};
 use tokio::time::Instant;
 
-use super::{ItemSink, SlotProgress, Slots, Source};
+use super::{Cut, ItemSink, SlotProgress, Slots, Source};
 use crate::format::Item;
 
 pub(super) fn create_record_item(record: &Record) -> Item {
@@ -37,14 +37,15 @@ impl Source {
 pub(super) struct Copier {
     node: NodeId,
     slots: Slots,
+    cut: Option<Arc<Cut>>,
     started_snapshots: BTreeSet<Slot>,
     /// Not yet passed to the sink.
     items: Vec<(Item, Option<Epoch>)>,
 }
 
 impl Copier {
-    pub fn new(node: NodeId, slots: Slots) -> Self {
-        Self { node, slots, started_snapshots: BTreeSet::new(), items: Vec::new() }
+    pub fn new(node: NodeId, slots: Slots, cut: Option<Arc<Cut>>) -> Self {
+        Self { node, slots, cut, started_snapshots: BTreeSet::new(), items: Vec::new() }
     }
 
     /// A failure of the storage node is not an error: the progress so far is returned.
@@ -133,8 +134,11 @@ impl Copier {
                 for record in batch.decode() {
                     let record = record?;
                     let tercet_log::RecordHeader { slot, lsn, epoch, kind, .. } = *record.header();
+                    let item = create_record_item(&record);
+                    let is_excluded = self.cut.as_ref().map(|cut| cut.excludes(&item));
                     let progress = self.get_progress(slot)?;
-                    let Some(read_lsn) = progress.read_lsn else { continue };
+                    let is_cut = progress.is_cut && is_excluded.is_some();
+                    let Some(read_lsn) = progress.read_lsn.filter(|_| !is_cut) else { continue };
                     let is_repeated = std::mem::take(&mut progress.needs_verification);
                     ensure!(
                         lsn == read_lsn + u64::from(!is_repeated),
@@ -144,10 +148,12 @@ impl Copier {
                     if !starts_epoch && progress.read_epoch.is_some_and(|read| read != epoch) {
                         // The log has lost the record at `read_lsn`, so the slot needs a snapshot.
                         *progress = SlotProgress::default();
+                    } else if !is_repeated && is_excluded == Some(true) {
+                        progress.is_cut = true;
                     } else if !is_repeated {
                         (progress.read_lsn, progress.read_epoch) = (Some(lsn), Some(epoch));
                         progress.clear_too_old_nodes();
-                        self.items.push((create_record_item(&record), Some(epoch)));
+                        self.items.push((item, Some(epoch)));
                     }
                 }
             }
@@ -182,7 +188,7 @@ mod tests {
             ..SlotProgress::default()
         };
         let mut copier =
-            Copier::new(NodeId(2), [(0, create_progress(4)), (1, create_progress(5))].into());
+            Copier::new(NodeId(2), [(0, create_progress(4)), (1, create_progress(5))].into(), None);
         for slot in [0, 1] {
             copier.handle_item(ReadItem::Failed { slot, error: ReadError::TooOld }).unwrap();
             let progress = copier.get_progress(slot).unwrap();

@@ -2,6 +2,7 @@
 
 mod clock;
 mod copier;
+mod cut;
 mod probe;
 mod source;
 mod tail;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 pub use clock::{MAX_DIFFERENCE_MS, estimate_time_ms};
 use copier::Copier;
+pub use cut::Cut;
 use probe::Probes;
 pub use source::Source;
 use tail::Tail;
@@ -46,12 +48,16 @@ struct SlotProgress {
     min_snapshot_lsn: Lsn,
     /// [`Round::tail_items`] has the records after `read_lsn`.
     has_tail: bool,
+    /// The [`Cut`] excludes the next record.
+    is_cut: bool,
 }
 
 impl SlotProgress {
     /// Once true, it stays so for the round.
     fn is_complete(&self) -> bool {
-        self.has_tail || (self.target_lsn.is_some() && self.read_lsn >= self.target_lsn)
+        self.has_tail
+            || self.is_cut
+            || (self.target_lsn.is_some() && self.read_lsn >= self.target_lsn)
     }
 
     /// Whether the log that ends at `end` lacks the last record that was read. That takes a loss of
@@ -150,6 +156,18 @@ pub trait ItemSink: Send + 'static {
     fn finish(self) -> impl Future<Output = Result<Self::Output>> + Send;
 }
 
+/// The records after a slot's position cannot be read, so it needs a snapshot.
+#[derive(Debug)]
+pub struct LogGap {
+    pub slot: Slot,
+}
+
+impl std::fmt::Display for LogGap {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "the next log records of slot {} have expired or were lost", self.slot)
+    }
+}
+
 /// The result of [`Source::read_slots`].
 pub struct Round<T> {
     pub positions: Positions,
@@ -157,6 +175,8 @@ pub struct Round<T> {
     /// Of the sinks, in the order in which they finished.
     pub outputs: Vec<T>,
     pub has_snapshots: bool,
+    /// Upper bounds of the LSNs that were acknowledged before the round.
+    pub end_lsns: BTreeMap<Slot, Lsn>,
     /// Records after `positions` that are not known to be committed, and that no sink has received.
     /// They complete this round, but later rounds may read other records with the same LSNs.
     pub tail_items: Vec<Item>,
@@ -185,6 +205,7 @@ impl Source {
             epochs: Epochs::new(),
             outputs: Vec::new(),
             has_snapshots: false,
+            end_lsns: BTreeMap::new(),
             tail_items: Vec::new(),
         };
         let start_slot = |(&slot, &read_lsn)| {
@@ -237,6 +258,7 @@ impl Source {
             self.run_attempt(stall, &pending, &mut slots, &create_sink, &mut round).await?;
         }
         round.epochs.extend(slots.iter().filter_map(|(&slot, at)| Some((slot, at.read_epoch?))));
+        round.end_lsns.extend(slots.iter().filter_map(|(&slot, at)| Some((slot, at.target_lsn?))));
         round.positions.extend(slots.into_iter().map(|(slot, progress)| (slot, progress.read_lsn)));
         Ok(round)
     }
@@ -302,12 +324,15 @@ impl Source {
             }
         }
 
-        let needs_snapshots = requests.keys().any(|&(_, is_snapshot)| is_snapshot);
-        ensure!(self.takes_snapshots || !needs_snapshots, "the next log records have expired");
+        if let Some((_, slots)) = requests.iter().find(|((_, is_snapshot), _)| *is_snapshot) {
+            let slot = slots.keys().next().copied().unwrap_or(0);
+            ensure!(self.takes_snapshots, LogGap { slot });
+            round.has_snapshots = true;
+        }
+        let cut = self.cut.clone().filter(|_| !round.has_snapshots);
         let mut tasks = JoinSet::new();
         for ((node, is_snapshot), slots) in requests {
-            round.has_snapshots |= is_snapshot;
-            tasks.spawn(Copier::new(node, slots).copy_slots(
+            tasks.spawn(Copier::new(node, slots, cut.clone()).copy_slots(
                 self.clone(),
                 topology.clone(),
                 is_snapshot,
@@ -318,7 +343,9 @@ impl Source {
             match self.read_tails(&topology, node, tails).await {
                 Ok(tails) => tails.into_iter().for_each(|(slot, tail)| {
                     slots.entry(slot).or_default().has_tail = true;
-                    round.tail_items.extend(tail.items);
+                    let is_included =
+                        |item: &Item| cut.as_ref().is_none_or(|cut| !cut.excludes(item));
+                    round.tail_items.extend(tail.items.into_iter().take_while(is_included));
                 }),
                 Err(error) => tracing::warn!(%node, "cannot read from a storage node: {error:#}"),
             }

@@ -40,7 +40,9 @@ pub struct Source {
     /// Whether a round may end with [`Round::tail_items`](super::Round::tail_items) instead of
     /// waiting for an owner.
     pub reads_tails: bool,
-    /// If not, a round that needs one fails.
+    /// It is ignored once a round needs a snapshot, which can be of any later time.
+    pub cut: Option<Arc<super::Cut>>,
+    /// If not, a round that needs one fails with [`LogGap`](super::LogGap).
     pub takes_snapshots: bool,
     /// Whether a round reads the records at its positions again if no epoch history covers them. That
     /// can take a pass over the whole WAL, so it is for the positions of an earlier process.
@@ -97,6 +99,7 @@ impl Source {
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
             log_read_interval: None,
             reads_tails: false,
+            cut: None,
             takes_snapshots: true,
             verifies_positions: false,
             fetch_failure_times: Arc::default(),

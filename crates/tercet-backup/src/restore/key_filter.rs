@@ -41,6 +41,10 @@ impl KeyFilter {
         self.key.is_empty() && self.hash_tag.is_empty()
     }
 
+    pub fn selects_key(&self, key: &[u8]) -> bool {
+        self.selects_all() || self.find_matches(key).next().is_some()
+    }
+
     /// Returns each flag with its value.
     fn iter_selectors(&self) -> impl Iterator<Item = (&'static str, &[u8])> {
         let keys = self.key.iter().map(|key| (KEY_FLAG, key.as_bytes()));

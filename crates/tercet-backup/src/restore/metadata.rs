@@ -49,7 +49,7 @@ pub(super) async fn restore_metadata(
         let current = get_current(key);
         let (current_value, change_times) =
             ChangeTimes::split_value(current.as_ref().map_or(&[], |entry| &entry.value));
-        let is_replaced = key != FUNCTIONS_KEY || args.overwrite || current.is_none();
+        let is_replaced = key != FUNCTIONS_KEY || args.overwrites() || current.is_none();
         if let Some(times) = backup.metadata.find_gap(key, time_ms).filter(|_| is_replaced) {
             let [start, end] = [times.start, times.end].map(format_time);
             gaps.push(format!("{key} between {start} and {end}"));

@@ -1,39 +1,35 @@
 //! `tercet restore` and `tercet list-backups`.
 
 mod key_filter;
+mod keys;
+mod list;
 mod metadata;
 mod replay;
+mod report;
 
-use std::collections::BTreeSet;
 use std::io::Write;
-use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use key_filter::KeyFilter;
+use keys::KeyRestore;
+pub use list::{ListBackupsArgs, run_list_backups};
 use metadata::{ConvertValue, restore_metadata};
-use rand::seq::SliceRandom;
-use replay::{plan_batches, replay_batch};
+use report::Report;
 use tercet_cluster::ClusterId;
-use tercet_data::{KeyHasher, SlotTable};
 use tercet_loader::{
-    ClientArgs, ClusterClient, Connector, Loader, LoaderConfig, ReplacementWriter, WriteQueue,
-    connect_to_cluster,
+    ClientArgs, ClusterClient, Connector, Loader, LoaderConfig, connect_to_cluster,
 };
-use tercet_log::Slot;
 use tercet_net::NetworkConfig;
-use tercet_rdb::RdbValue;
 use tokio::runtime::Runtime;
-use tokio::task::{JoinSet, spawn_blocking};
 
-use crate::catalog::{Backup, Selection, find_latest_path, list_backup_names};
-use crate::format::{Manifest, SlotGroup, format_time, get_slot_group};
+use crate::catalog::{Backup, Selection};
 use crate::location::{Location, LocationArgs};
 use crate::reader::Source;
-use crate::table::visit_keys;
 
+const NONEMPTY_CLUSTER_ADVICE: &str =
+    "restore into an empty cluster, or pass --overwrite or --exact";
 const WRITER_COUNT: usize = 128;
 const QUEUE_BYTES: usize = 128 << 20;
 
@@ -57,9 +53,17 @@ pub struct RestoreArgs {
     #[command(flatten)]
     filter: KeyFilter,
 
-    /// Allow a cluster that has keys. Keys in the backup replace those of the same name
+    /// Allow a cluster that has keys. Keys in the backup replace those of the same name; the others stay, and are listed
     #[arg(long)]
     overwrite: bool,
+
+    /// Like --overwrite, but delete the selected keys that the backup lacks. With --key or --hash-tag, each slot changes atomically
+    #[arg(long)]
+    exact: bool,
+
+    /// Read and check the backup, and report the keys that would change, without changing anything
+    #[arg(long)]
+    dry_run: bool,
 
     /// Also replace the ACL users and CONFIG settings
     #[arg(long)]
@@ -76,10 +80,10 @@ pub struct RestoreArgs {
     client: ClientArgs,
 }
 
-#[derive(Clone, Debug, clap::Args)]
-pub struct ListBackupsArgs {
-    #[command(flatten)]
-    location: LocationArgs,
+impl RestoreArgs {
+    fn overwrites(&self) -> bool {
+        self.overwrite || self.exact
+    }
 }
 
 fn parse_time(text: &str) -> Result<u64> {
@@ -93,190 +97,63 @@ fn parse_cluster_id(text: &str) -> Result<ClusterId> {
     id.map(ClusterId).context("expected 16 hexadecimal digits, as `tercet list-backups` shows them")
 }
 
-pub fn run_list_backups(args: ListBackupsArgs) -> Result<()> {
-    let location = Location::open(&args.location, false)?;
-    Runtime::new()?.block_on(async {
-        let mut output = std::io::stdout();
-        let names = list_backup_names(&location).await?;
-        if names.is_empty() {
-            writeln!(output, "{} has no backups.", location.name)?;
-        }
-        for name in names {
-            write!(output, "{}  ", name.escape_debug())?;
-            let latest = find_latest_path(&location, &name).await.unwrap_or_else(|error| {
-                tracing::warn!(name, "a backup is partly unreadable: {error:#}");
-                None
-            });
-            match Backup::load(&location, latest.map_or(name, |(path, _)| path)).await {
-                Ok(Some(backup)) => {
-                    let size = backup.get_stored_size();
-                    let Manifest { cluster_id, start_ms, .. } = *backup.get_last_manifest();
-                    writeln!(
-                        output,
-                        "{size}, cluster {}, all writes before {}",
-                        ClusterId(cluster_id),
-                        format_time(start_ms)
-                    )?;
-                    for times in backup.get_restorable_times() {
-                        writeln!(
-                            output,
-                            "  --time {} to {}",
-                            format_time(*times.start()),
-                            format_time(*times.end())
-                        )?;
-                    }
-                    if let Some(time_ms) = backup.metadata.unconfirmed_since_ms {
-                        let time = format_time(time_ms);
-writeln!(output, "  changes to libraries, users and settings since {time} may be missing: no controller answered")?;
-                    }
-                    if let Some(error) = backup.damage {
-                        writeln!(output, "  later writes are unreadable: {error:#}")?;
-                    }
-                }
-                Ok(None) => writeln!(output, "incomplete")?,
-                Err(error) => writeln!(output, "unreadable: {error:#}")?,
-            }
-        }
-        Ok(())
-    })
-}
-
 pub fn run_restore(args: RestoreArgs, convert_value: ConvertValue) -> Result<()> {
     let runtime = Runtime::new()?;
-    let location = Location::open(&args.location, false)?;
-    let selection = Selection {
-        name: args.backup_name.as_deref(),
-        cluster_id: args.cluster_id,
-        time_ms: args.time,
-    };
-    let backup = runtime.block_on(Backup::find(&location, &selection))?;
-    let (network, controller) = runtime.block_on(connect_to_cluster(&args.network))?;
-    let connector = Connector::new(&args.client, &network)?;
-    let client = ClusterClient::new(controller.clone(), connector);
-    let slots = args.filter.list_slots();
-    let config = LoaderConfig {
-        slots: slots.iter().copied().collect(),
-        writer_count: WRITER_COUNT,
-        queue_bytes: QUEUE_BYTES,
-        overwrites: args.overwrite,
-        nonempty_cluster_advice: "restore into an empty cluster, or pass --overwrite",
-    };
-    let mut loader = runtime.block_on(Loader::start(client, config))?;
-
-    let mut batches = if args.filter.selects_all() {
-        plan_batches(&backup, args.jobs.into())
-    } else {
-        let groups: BTreeSet<_> = slots.iter().copied().map(get_slot_group).collect();
-        groups.into_iter().map(|group| group..=group).collect()
-    };
-    // Neighboring slots have the same owner, so this spreads the jobs over the compute nodes.
-    batches.shuffle(&mut rand::rng());
-    let restore = Arc::new(Restore {
-        location,
-        backup,
-        time_ms: args.time.unwrap_or(u64::MAX),
-        start_time_ms: runtime.block_on(loader.read_start_time_ms())?,
-        filter: args.filter.clone(),
-        matched_selectors: Mutex::default(),
-        slots,
-        batches: Mutex::new(batches),
-        queue: loader.get_queue(),
-        key_count: AtomicU64::new(0),
-    });
-    let result = runtime.block_on(loader.run(async {
-        let mut jobs: JoinSet<_> = (0..args.jobs).map(|_| restore.clone().run_job()).collect();
-        while let Some(result) = jobs.join_next().await {
-            result??;
-        }
-        restore.queue.wait_until_empty().await;
-        Ok(())
-    }));
-    // This can delete the loader's user, so it comes last.
-    let result = result.and_then(|()| {
-        if args.filter.selects_all() {
-            return runtime.block_on(restore_metadata(
-                &Source::new(network, controller),
-                &restore.backup,
-                &args,
-                convert_value,
-            ));
-        }
-        let (name, key_count) = (&restore.backup.name, restore.key_count.load(Ordering::Relaxed));
-        ensure!(key_count > 0, "backup {name} has none of the selected keys, or they have expired");
-        Ok(())
+    let result = runtime.block_on(async {
+        let location = Location::open(&args.location, false)?;
+        let selection = Selection {
+            name: args.backup_name.as_deref(),
+            cluster_id: args.cluster_id,
+            time_ms: args.time,
+        };
+        let backup = Arc::new(Backup::find(&location, &selection).await?);
+        let report = restore_backup(&args, location, backup.clone(), convert_value).await?;
+        Ok(writeln!(std::io::stdout(), "{}", report.format_summary(&args, &backup.name))?)
     });
     // After a failure, threads can be blocked on the queue.
     runtime.shutdown_background();
-    result.context("the restore is incomplete")?;
-
-    let time =
-        args.time.map(|time_ms| format!(" as of {}", format_time(time_ms))).unwrap_or_default();
-    let matched_selectors = restore.matched_selectors.lock().expect("a panic aborts the process");
-    let unmatched = args.filter.describe_unmatched(&matched_selectors);
-    Ok(writeln!(
-        std::io::stdout(),
-        "Restored {} keys from backup {}{time}.{unmatched}",
-        restore.key_count.load(Ordering::Relaxed),
-        restore.backup.name
-    )?)
+    result
 }
 
-struct Restore {
+async fn restore_backup(
+    args: &RestoreArgs,
     location: Location,
-    backup: Backup,
-    time_ms: u64,
-    /// By the cluster's clock. A key that has expired by then must not replace a live one.
-    start_time_ms: u64,
-    filter: KeyFilter,
-    matched_selectors: Mutex<BTreeSet<usize>>,
-    slots: BTreeSet<Slot>,
-    batches: Mutex<Vec<RangeInclusive<SlotGroup>>>,
-    queue: Arc<WriteQueue>,
-    key_count: AtomicU64,
-}
-
-impl Restore {
-    fn take_batch(&self) -> Option<RangeInclusive<SlotGroup>> {
-        self.batches.lock().expect("a panic aborts the process").pop()
-    }
-
-    /// Blocks the thread while the queue is full.
-    fn queue_table(&self, table: SlotTable) -> Result<()> {
-        let mut writer = ReplacementWriter::new(&self.queue);
-        let queue_key = |key: &[u8], value: &RdbValue, deadline_ms| {
-            let mut indexes = self.filter.find_matches(key).peekable();
-            if indexes.peek().is_some() {
-                self.matched_selectors.lock().expect("a panic aborts the process").extend(indexes);
-            } else if !self.filter.selects_all() {
-                return;
-            }
-            writer.replace_key(key, value, deadline_ms);
-            self.key_count.fetch_add(1, Ordering::Relaxed);
-        };
-        visit_keys(table, self.start_time_ms, queue_key)?;
-        writer.flush_batch();
-        Ok(())
-    }
-
-    async fn run_job(self: Arc<Self>) -> Result<()> {
-        let hasher = KeyHasher::new(rand::random());
-        while let Some(groups) = self.take_batch() {
-            let tables = replay_batch(
-                &self.location,
-                &self.backup,
-                groups,
-                &self.slots,
-                self.time_ms,
-                hasher,
-            )
-            .await?;
-            let restore = self.clone();
-            spawn_blocking(move || {
-                tables.into_iter().try_for_each(|table| restore.queue_table(table))
-            })
-            .await??;
-            tracing::info!(key_count = self.key_count.load(Ordering::Relaxed), "restoring");
+    backup: Arc<Backup>,
+    convert_value: ConvertValue,
+) -> Result<Report> {
+    let (network, controller) = connect_to_cluster(&args.network).await?;
+    let client = ClusterClient::new(controller.clone(), Connector::new(&args.client, &network)?);
+    let create_restore = |start_time_ms, queue| KeyRestore {
+        args: args.clone(),
+        location,
+        backup: backup.clone(),
+        client: client.clone(),
+        start_time_ms,
+        queue,
+    };
+    if args.dry_run {
+        if !args.overwrites() {
+            client.check_empty(NONEMPTY_CLUSTER_ADVICE).await?;
         }
-        Ok(())
+        return create_restore(client.read_time_ms().await?, None).run().await;
     }
+    let config = LoaderConfig {
+        slots: args.filter.list_slots().into_iter().collect(),
+        writer_count: WRITER_COUNT,
+        queue_bytes: QUEUE_BYTES,
+        overwrites: args.overwrites(),
+        nonempty_cluster_advice: NONEMPTY_CLUSTER_ADVICE,
+    };
+    let mut loader = Loader::start(client.clone(), config).await?;
+    let restore = create_restore(loader.read_start_time_ms().await?, Some(loader.get_queue()));
+    let write = async {
+        let report = loader.run(restore.run()).await?;
+        // This can delete the loader's user, so it comes last.
+        if args.filter.selects_all() {
+            let source = Source::new(network, controller);
+            restore_metadata(&source, &backup, args, convert_value).await?;
+        }
+        anyhow::Ok(report)
+    };
+    write.await.context("the restore is incomplete")
 }

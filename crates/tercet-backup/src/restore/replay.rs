@@ -10,6 +10,7 @@ use tercet_data::{KeyHasher, SlotTable};
 use tercet_log::{Lsn, Slot};
 
 use crate::catalog::Backup;
+use crate::failure::{Damage, is_damage};
 use crate::format::{Frame, GROUP_COUNT, Item, SlotGroup, format_data_path, get_slot_group};
 use crate::location::Location;
 use crate::table::apply_effects;
@@ -47,7 +48,7 @@ pub async fn replay_batch(
     slots: &BTreeSet<Slot>,
     time_ms: u64,
     hasher: KeyHasher,
-) -> Result<Vec<SlotTable>> {
+) -> Result<Vec<(Slot, SlotTable)>> {
     let are_adjacent = |a: &Frame, b: &Frame| {
         a.object_index == b.object_index && groups.contains(&a.group) == groups.contains(&b.group)
     };
@@ -80,10 +81,10 @@ pub async fn replay_batch(
         }
         let result = contents.and_then(|contents| {
             let result = replay.apply_frames(frames, contents, slots);
-            result.with_context(|| format!("{}/{path} is damaged", location.name))
+            result.with_context(|| Damage(format!("{}/{path} is damaged", location.name)))
         });
         match result {
-            Err(error) if is_optional => {
+            Err(error) if is_optional && is_damage(&error) => {
                 tracing::warn!(
                     "writes are missing if the backup command's clock was ahead: {error:#}"
                 );
@@ -104,7 +105,7 @@ pub async fn replay_batch(
         actual_count == expected_count,
         "slot groups {groups:?} have {actual_count} snapshots instead of {expected_count}"
     );
-    Ok(replay.slots.into_values().map(|state| state.table).collect())
+    Ok(replay.slots.into_iter().map(|(slot, state)| (slot, state.table)).collect())
 }
 
 struct SlotState {

@@ -1,12 +1,16 @@
 //! `tercet backup` and `tercet restore` against real clusters.
 
+mod bucket;
+mod bucket_errors;
 mod clocks;
+mod consistency;
 mod continuous;
 mod destination;
 mod interrupted_restore;
 mod metadata;
 mod operation;
 mod outages;
+mod overwrite;
 mod released_format;
 mod replica_changes;
 mod s3;

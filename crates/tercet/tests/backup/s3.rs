@@ -49,13 +49,18 @@ fn set_s3_environment(command: &mut Command, endpoint: &str, secret_key: &str) {
     for (variable, _) in std::env::vars().filter(|(variable, _)| variable.starts_with("AWS_")) {
         command.env_remove(variable);
     }
-    command.envs([
+    command.envs(list_s3_variables(endpoint, secret_key));
+}
+
+pub fn list_s3_variables(endpoint: &str, secret_key: &str) -> Vec<(&'static str, String)> {
+    let variables = [
         ("AWS_ENDPOINT_URL", endpoint),
         ("AWS_ALLOW_HTTP", "true"),
         ("AWS_ACCESS_KEY_ID", "test-id"),
         ("AWS_SECRET_ACCESS_KEY", secret_key),
         ("NO_PROXY", "127.0.0.1"),
-    ]);
+    ];
+    variables.map(|(name, value)| (name, value.to_owned())).into()
 }
 
 #[test]

@@ -1,0 +1,50 @@
+//! The names and the number of a cluster's keys, without those of an import, a restore or an export.
+
+use std::io;
+
+use anyhow::{Context, Result, ensure};
+use tercet_resp::{SLOT_COUNT, Value};
+
+use crate::guard::Guard;
+use crate::writer::execute_all;
+use crate::{ClusterClient, Pipeline, Retry, get_hash_tag, is_marker};
+
+impl ClusterClient {
+    /// Returns the keys of each of `slots`, as that slot was at one time.
+    pub async fn list_keys(&self, slots: &[u16]) -> Result<Vec<Vec<Vec<u8>>>> {
+        // A node that does not own the slot lists no key, and redirects only a command with a key.
+        let encode = |&slot: &u16| {
+            let (slot_text, key) = (slot.to_string(), get_hash_tag(slot).to_string());
+            let mut pipeline = Pipeline::from_command(slot, &[b"MULTI"]);
+            pipeline.add_command(&[b"EXISTS", key.as_bytes()]);
+            let listing = ["CLUSTER", "GETKEYSINSLOT", &slot_text, "2147483647"];
+            pipeline.add_command(&listing.map(str::as_bytes));
+            pipeline.add_command(&[b"EXEC"]);
+            pipeline
+        };
+        let replies = self.execute_pipelines(&Vec::from_iter(slots.iter().map(encode))).await?;
+        let parse = |(slot, replies): (&u16, Vec<Value>)| {
+            let keys = replies[3].as_array().and_then(|results| results.last()?.as_array());
+            let keys = keys.with_context(|| format!("cannot list slot {slot}: {replies:?}"))?;
+            let keys = keys.iter().filter_map(Value::as_bytes).filter(|key| !is_marker(key));
+            Ok(keys.map(<[u8]>::to_vec).collect())
+        };
+        slots.iter().zip(replies).map(parse).collect()
+    }
+
+    /// Fails with `advice` if the cluster has a key other than the guards of any run.
+    pub async fn check_empty(&self, advice: &str) -> Result<()> {
+        let mut retry = Retry::default();
+        let key_count = loop {
+            let encode = |slot| Guard { slot, run_id: 0 }.encode_query("EXISTS");
+            let replies = execute_all(self, (0..SLOT_COUNT).map(encode).collect()).await?;
+            let guard_count = replies.iter().filter(|reply| reply.as_integer() == Some(1)).count();
+            match self.count_keys().await?.checked_sub(guard_count as u64) {
+                Some(key_count) => break key_count,
+                None => retry.wait_after(io::Error::other("DBSIZE omits a slot").into()).await?,
+            }
+        };
+        ensure!(key_count == 0, "the cluster has {key_count} keys; {advice}");
+        Ok(())
+    }
+}

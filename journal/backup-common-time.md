@@ -1,0 +1,34 @@
+# Ending a backup at one time
+
+**Problem.** A single backup read each slot once, at different moments. With writers that increment a debit and then a credit in another
+slot, a restore had 72 of 794 credits without their debit. The end of a continuous backup had the same fault, in a window of a few milliseconds.
+
+A cut across slots cannot be found without a clock: the order of two writes is known only to their client. Records carry the storage nodes'
+median time to within a round trip, and a commit takes longer than that, so the cut uses these timestamps.
+
+| Option | Verdict |
+|---|---|
+| Add a second increment, and let a restore stop at its start time | An interruption between the two leaves a backup that looks complete. Earlier releases would restore past the cut |
+| Let every restore without `--time` stop at the last start time | Can drop a write that was acknowledged just before SIGTERM, in backups that already exist |
+| **Leave later records to the next round when writing** | No format change. Every increment ends at a common time, whichever is the last |
+
+A round with a snapshot is followed by another in the same increment. Snapshots of a single backup now pause every 2 s for the log of the
+finished slots, as those of a continuous one do, or that log could expire before the second round.
+
+**Wrong clocks.** A record from the future would block its slot forever. So a record is left out only once: each round includes all that the
+previous one's probe saw. The command's last increment has two rounds for the same reason, and so has every write that was acknowledged before it,
+whatever the timestamps say.
+
+**A wrong guess.** The test of debits and credits passed for the end of the old continuous backup, because that window is short. The test therefore
+also asserts that no restored write was sent after the listed end.
+
+## `--exact`
+
+WATCH cannot cover a key that a client creates after the listing. A script could list and delete in one step, but needs the scripting permission and
+holds the slot while it reads all names. Instead the command lists again after its transaction, and repeats it if a selected key has appeared.
+
+## Errors of the location
+
+object_store's ten retries add up to 2 or 3 s, so 8 s of 503 ended a restore, and its message then advised deleting intact manifests. A larger
+`RetryConfig` would run inside the transfer timeout and double it, log nothing, and not cover the body of a listing. `Location::transfer` now retries by time.
+Errors have three kinds (`failure.rs`): transient, damage, and the rest, which includes a later format version.
