@@ -22,6 +22,8 @@ use crate::{CommandSpec, DataHandler, Handler};
 const LATER_COMMAND: &str = "Behaves as in Valkey 9.";
 const REDIS_8_COMMAND: &str = "Behaves as in Redis 8.";
 const FIELD_DEADLINES: &str = "Behaves as in Valkey 9, with deadlines below 2^53 milliseconds.";
+const INTERSECTION_DIFFERENCE: &str =
+    "A weighted score of 0 times infinity is 0 in every input, as in `ZUNION`.";
 const SAMPLE_LIMIT: &str =
     "A negative count is limited to 16,777,216 members and a reply of 512 MiB.";
 const SORT_ORDER: &str = "`ALPHA` compares bytes in any locale. A set with `BY nosort` is in `ALPHA` order. A refused pattern has the error text of Redis 7.2.";
@@ -347,11 +349,12 @@ fn define_sorted_set_commands() -> Vec<CommandSpec> {
         define_data("zincrby", 4, "write denyoom fast @sortedset", bind!(sorted_set::execute_zadd, true))
             .with_key("RW access update").with_residency(IncrementedMember),
         define_data("zinter", -3, "readonly @sortedset", bind!(algebra::execute_combine, Intersection))
-            .with_keys(Counted(1), "RO access"),
+            .with_keys(Counted(1), "RO access").with_difference(INTERSECTION_DIFFERENCE),
         define_data("zintercard", -3, "readonly @sortedset", algebra::execute_zintercard)
             .with_keys(Counted(1), "RO access"),
         define_data("zinterstore", -4, "write denyoom @sortedset", bind!(algebra::execute_store, Intersection))
-            .with_key("OW update").with_keys(Counted(2), "RO access").with_residency(Destination(1)),
+            .with_key("OW update").with_keys(Counted(2), "RO access").with_residency(Destination(1))
+            .with_difference(INTERSECTION_DIFFERENCE),
         define_data("zlexcount", 4, "readonly fast @sortedset", bind!(range::execute_zcount, Lex))
             .with_key("RO access"),
         define_data("zmpop", -4, "write @sortedset", |context, arguments| sorted_set::execute_zmpop(context, &arguments[1..], None))

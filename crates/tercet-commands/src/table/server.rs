@@ -162,7 +162,7 @@ pub(super) fn define_groups() -> Vec<Group> {
                 define_server("client|reply", 3, "noscript loading stale @connection", ClientReply),
                 define_server("client|setinfo", 4, "noscript loading stale @connection", ClientSetInfo).with_tips("request_policy:all_nodes response_policy:all_succeeded"),
                 define_server("client|setname", 3, "noscript loading stale @connection", ClientSetName).with_tips("request_policy:all_nodes response_policy:all_succeeded"),
-                define_server("client|tracking", -3, "noscript loading stale @connection", ClientTracking).with_difference("When a slot moves, its tracked keys are invalidated, and BCAST clients are told to drop everything."),
+                define_server("client|tracking", -3, "noscript loading stale @connection", ClientTracking).with_difference("When a slot moves, its tracked keys are invalidated, and BCAST clients are told to drop everything. So is the target of a `REDIRECT` when the tracking connection is closed or reset."),
                 define_server("client|trackinginfo", 2, "noscript loading stale @connection", ClientTrackingInfo),
                 define_server("client|unblock", -3, "admin noscript loading stale @connection", ClientUnblock),
                 define_server("client|unpause", 2, "admin noscript loading stale @connection", ClientUnpause),
