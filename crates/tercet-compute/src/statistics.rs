@@ -145,12 +145,13 @@ pub(crate) enum Total {
     KeyspaceHits,
     KeyspaceMisses,
     DelayedReads,
+    OffloadedSteps,
 }
 
 impl Total {
     /// Each total with its INFO field, its metric and its help text.
     #[rustfmt::skip]
-    pub const DESCRIPTIONS: [(Self, &str, &str, &str); 12] = [
+    pub const DESCRIPTIONS: [(Self, &str, &str, &str); 13] = [
         (Self::AcceptedConnections, "total_connections_received", "accepted_connections", "Client connections accepted"),
         (Self::RejectedConnections, "rejected_connections", "rejected_connections", "Connections refused at --max-clients"),
         (Self::Reads, "total_reads_processed", "socket_reads", "Reads from client sockets"),
@@ -163,6 +164,7 @@ impl Total {
         (Self::KeyspaceHits, "keyspace_hits", "keyspace_hits", "Lookups by read commands that found a key"),
         (Self::KeyspaceMisses, "keyspace_misses", "keyspace_misses", "Lookups by read commands that found no key"),
         (Self::DelayedReads, "delayed_reads", "delayed_reads", "Replies that waited for another command's commit"),
+        (Self::OffloadedSteps, "offloaded_steps", "offloaded_steps", "Expensive steps of commands and scripts that left the event loop"),
     ];
 }
 

@@ -34,11 +34,3 @@ impl<T: PartialOrd + Debug> KnownLimits<T> {
         }
     }
 }
-
-/// [`expect_known_failure`] for a bug that depends on timing, and so does not show in every run.
-pub fn allow_known_failure(outcome: Result<(), String>) {
-    match outcome {
-        Ok(()) => println!("the known issue did not show in this run"),
-        Err(symptom) => println!("expected failure: {symptom}"),
-    }
-}

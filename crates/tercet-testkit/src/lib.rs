@@ -25,7 +25,7 @@ mod wait;
 
 pub use client::{ClusterClient, Connection, SlotOwner};
 pub use cluster::{Cluster, ClusterBuilder, Node, NodeIndex, Role, find_tercet_binary};
-pub use known_failure::{KnownLimits, allow_known_failure, expect_known_failure};
+pub use known_failure::{KnownLimits, expect_known_failure};
 pub use process_group::ProcessGroup;
 pub use reference_server::ReferenceServer;
 pub use reservation::PortBlock;

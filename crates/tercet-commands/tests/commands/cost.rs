@@ -137,12 +137,14 @@ impl TestSlot {
         _ = spec.execute(&mut Context::new(&mut transaction, reply), &arguments);
         let duration = read_cpu_time() - start;
         assert!(output.len() <= MAX_INLINE_COST, "{command} replied with {} bytes", output.len());
+        let record_length = self.effects.len();
+        assert!(record_length <= MAX_INLINE_COST, "{command} logged {record_length} bytes");
         assert!(output.len() < 100 || !spec.has_short_reply(&arguments), "{command} returns data");
         (true, duration)
     }
 }
 
-/// Returns the commands that exceeded [`MAX_INLINE_TIME`].
+/// Checks each command's estimate, reply and record. Returns those that exceeded [`MAX_INLINE_TIME`].
 fn find_slow_commands(length: usize) -> BTreeMap<&'static str, Duration> {
     let (mut slot, mut slow_commands) = (TestSlot::new(), BTreeMap::new());
     slot.get_reply("sadd small 7 8 9");
@@ -168,28 +170,17 @@ fn find_slow_commands(length: usize) -> BTreeMap<&'static str, Duration> {
     slow_commands
 }
 
-/// A page fault or a stolen CPU can make any one sample slow. Each walk repeats the same states, so
-/// an expensive command is slow in all of them.
-fn walk_command_table(length: usize) {
-    let mut slow_commands = find_slow_commands(length);
-    for _ in 0..2 {
-        if !slow_commands.is_empty() {
-            let repeated = find_slow_commands(length);
-            slow_commands.retain(|command, _| repeated.contains_key(command));
-        }
+#[test]
+fn cheap_commands_reply_and_log_little_for_large_keys() {
+    find_slow_commands(200_000);
+}
+
+#[test]
+#[ignore = "a benchmark, which needs a quiet machine, minutes and 5 GB of memory"]
+fn benchmark_cheap_commands_on_large_keys() {
+    for length in [1_000_000, 10_000_000] {
+        assert_eq!(find_slow_commands(length), BTreeMap::new(), "with {length} elements");
     }
-    assert_eq!(slow_commands, BTreeMap::new(), "these commands block the event loop");
-}
-
-#[test]
-fn cheap_commands_are_fast_on_keys_of_a_million_elements() {
-    walk_command_table(1_000_000);
-}
-
-#[test]
-#[ignore = "takes minutes and 5 GB of memory"]
-fn cheap_commands_are_fast_on_keys_of_ten_million_elements() {
-    walk_command_table(10_000_000);
 }
 
 #[test]

@@ -210,7 +210,7 @@ fn check_redis_py_6(scenario: &str, symptom: &str) {
     let mut command = build_script_command("python/old_redis_py.py");
     let output = crate::run_program(command.args([scenario, &failed.pid.to_string(), port]));
     let has_fault = output.contains("fault: True");
-    tercet_testkit::allow_known_failure(if has_fault { Err(symptom.into()) } else { Ok(()) });
+    tercet_testkit::expect_known_failure(if has_fault { Err(symptom.into()) } else { Ok(()) });
 }
 
 #[test]

@@ -284,7 +284,7 @@ impl ScriptHost for Host<'_> {
     fn offload_step(&mut self, step: &mut (dyn FnMut() + Send)) {
         self.execution.prepare_suspension();
         self.turn = None;
-        run_on_thread(&self.waker, self.yielder, step);
+        run_on_thread(self.session.worker, &self.waker, self.yielder, step);
     }
 
     fn is_permitted(&mut self, spec: &'static CommandSpec, arguments: &[&[u8]]) -> bool {

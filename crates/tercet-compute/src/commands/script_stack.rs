@@ -7,6 +7,9 @@ use std::task::{Context, Poll, Waker};
 use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, CoroutineResult, Yielder};
 
+use crate::statistics::Total;
+use crate::worker::Worker;
+
 /// Resumes `body` on each poll, until it returns.
 #[inline]
 pub(super) async fn run_on_stack<R>(
@@ -43,6 +46,7 @@ pub(super) fn block_on<F: Future>(
 /// Runs `step` on a new thread, and suspends the caller's stack meanwhile. Only a scoped thread can
 /// borrow from that stack, and starting one costs less than any step that needs it.
 pub(super) fn run_on_thread(
+    worker: &Worker,
     waker: &Waker,
     yielder: &Yielder<(), ()>,
     step: &mut (dyn FnMut() + Send),
@@ -55,6 +59,7 @@ pub(super) fn run_on_thread(
     let result = std::thread::scope(|scope| {
         let builder = std::thread::Builder::new().name("script-step".to_owned());
         builder.spawn_scoped(scope, run_step)?;
+        worker.statistics.add(Total::OffloadedSteps, 1);
         _ = block_on(waker, receiver, || yielder.suspend(()));
         std::io::Result::Ok(())
     });

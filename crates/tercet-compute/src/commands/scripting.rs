@@ -165,7 +165,10 @@ impl ServerContext<'_> {
                 let ScriptRunner { interpreter, stack, .. } = runner.get_runner();
                 let (waker, mut result) = (&self.session.client.waker, None);
                 let step = &mut || result = Some(action(interpreter));
-                run_on_stack(stack, |yielder| run_on_thread(waker, yielder, step)).await;
+                run_on_stack(stack, |yielder| {
+                    run_on_thread(self.session.worker, waker, yielder, step)
+                })
+                .await;
                 return Ok((runner, result.expect("the step has run")));
             }
             // The previous holder of the turn may leave an interpreter that has compiled the code.

@@ -8,6 +8,7 @@ use tercet_resp::ReplyWriter;
 use super::{CommitDependency, Execution, make_unserved_error};
 use crate::owned_command::OwnedCommand;
 use crate::slots::LockedSlot;
+use crate::statistics::Total;
 use crate::worker::Worker;
 
 impl Execution {
@@ -107,6 +108,7 @@ impl Execution {
     ) -> R {
         self.prepare_suspension();
         let Some(thread) = self.worker.acquire_offload_thread().await else { return action(self) };
+        self.worker.statistics.add(Total::OffloadedSteps, 1);
         let (node, transfer, now) = (self.worker.node, self.take_transfer(), self.now);
         let thread_index = self.worker.thread_index;
         let task = thread.spawn(async move {

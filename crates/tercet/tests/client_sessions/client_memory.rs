@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use tercet_resp::encode_request;
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, KnownLimits, Role, wait_until};
 
 use crate::support::{Client, configure_single_node, read_peak_rss_bytes};
 
@@ -106,15 +106,19 @@ fn start_with_stalled_listings() -> (Node, Vec<TcpStream>) {
 
 #[test]
 fn large_key_list_does_not_wait_for_those_of_stalled_clients() {
-    let (mut node, _streams) = start_with_stalled_listings();
-    node.client.0.set_timeout(Duration::from_secs(10));
+    let (mut node, streams) = start_with_stalled_listings();
+    let limits = KnownLimits { target: Duration::from_secs(10), hard_limit: DEFAULT_TIMEOUT };
+    let start_time = std::time::Instant::now();
+    node.client.0.set_timeout(limits.target);
     node.client.send("KEYS *x*");
-    let result = node.client.0.receive().map(|reply| {
-        assert_eq!(reply.as_array().map(<[_]>::len), Some(4000), "{:?}", reply.as_error());
+    let reply = node.client.0.receive().unwrap_or_else(|_| {
+        // The node would take over a minute to close all of them.
+        drop(streams);
+        node.client.0.set_timeout(limits.hard_limit);
+        node.client.receive()
     });
-    tercet_testkit::allow_known_failure(
-        result.map_err(|error| format!("KEYS got no reply: {error}")),
-    );
+    assert_eq!(reply.as_array().map(<[_]>::len), Some(4000), "{:?}", reply.as_error());
+    limits.check_value("the duration of KEYS", start_time.elapsed());
 }
 
 #[test]
@@ -294,9 +298,8 @@ fn many_writers_of_large_values_stay_within_the_estimate_of_resident_memory() {
             });
         }
     });
-    let peak_bytes = read_peak_rss_bytes(&cluster);
-    let is_bounded = peak_bytes <= LIMIT_BYTES * 11 / 10 + 150_000_000;
-    tercet_testkit::allow_known_failure(
-        is_bounded.then_some(()).ok_or(format!("the peak was {peak_bytes} bytes")),
-    );
+    let target = LIMIT_BYTES * 11 / 10 + 150_000_000;
+    // Each request can be in an input buffer and in a record at once.
+    KnownLimits { target, hard_limit: target + 2 * 200 * 10 * 120_000 }
+        .check_value("the peak resident size", read_peak_rss_bytes(&cluster));
 }

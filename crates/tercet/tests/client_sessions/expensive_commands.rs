@@ -2,7 +2,9 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, Value, expect_known_failure, wait_until};
+use tercet_testkit::{
+    Cluster, DEFAULT_TIMEOUT, KnownLimits, Role, Value, expect_known_failure, wait_until,
+};
 
 use crate::support::{Client, configure_single_node, read_peak_rss_bytes};
 use crate::uncommitted_writes::resume_storage;
@@ -19,26 +21,21 @@ pub fn read_cpu_time(cluster: &Cluster, prefix: &str) -> Duration {
     threads.filter_map(read_time).reduce(|sum, time| sum + time).expect("a thread has the prefix")
 }
 
-/// A page fault or a stolen CPU can make any one sample slow, but work on the event loop makes its
-/// sample slow in every call of `measure_times`.
+/// Asserts that `action` runs a step on another thread. Returns the event loop's CPU time.
 #[track_caller]
-fn assert_cpu_times_below(limit: Duration, mut measure_times: impl FnMut() -> Vec<Duration>) {
-    let mut min_times = measure_times();
-    for _ in 0..2 {
-        if min_times.iter().any(|&time| time >= limit) {
-            min_times.iter_mut().zip(measure_times()).for_each(|(min, time)| *min = time.min(*min));
-        }
-    }
-    assert!(min_times.iter().all(|&time| time < limit), "{min_times:?} exceed {limit:?}");
+fn measure_offloaded_action(cluster: &Cluster, name: &str, action: impl FnOnce()) -> Duration {
+    let mut observer = Client::connect_to_first(cluster);
+    let old_count = observer.read_info_counter("offloaded_steps");
+    let start_time = read_cpu_time(cluster, "event-loop");
+    action();
+    let duration = read_cpu_time(cluster, "event-loop") - start_time;
+    println!("{name}: {duration:?}");
+    assert!(observer.read_info_counter("offloaded_steps") > old_count, "{name} ran inline");
+    duration
 }
 
-fn run_expensive_commands(length: usize) {
-    // Each time is the sum of all turns, including those that send the record.
-    let limit = Duration::from_nanos(25) * length as u32;
-    assert_cpu_times_below(limit, || measure_expensive_commands(length));
-}
-
-fn measure_expensive_commands(length: usize) -> Vec<Duration> {
+/// Returns the event loop's longest time for one command.
+fn measure_expensive_commands(length: usize) -> Duration {
     let cluster = configure_single_node().threads(1).start();
     let [mut client, mut other] = [(); 2].map(|()| Client::connect_to_first(&cluster));
     for start in (0..length).step_by(10_000) {
@@ -47,7 +44,7 @@ fn measure_expensive_commands(length: usize) -> Vec<Duration> {
         let request = Vec::from_iter(["ZADD".into(), "{t}z".into()].into_iter().chain(elements));
         assert_eq!(client.0.call(request).as_integer(), Some(10_000));
     }
-    let (last_offset, mut durations) = (20 * length, Vec::new());
+    let (last_offset, mut max_duration) = (20 * length, Duration::ZERO);
     for command in [
         "ZRANGE {t}z 0 -1 WITHSCORES",
         "ZRANGEBYLEX {t}z - [a",
@@ -60,34 +57,45 @@ fn measure_expensive_commands(length: usize) -> Vec<Duration> {
         &format!("ZREMRANGEBYSCORE {{t}}z 0 {}", length / 10),
         "ZREMRANGEBYSCORE {t}z 0 99999999",
     ] {
-        let start_time = read_cpu_time(&cluster, "event-loop");
-        // The reply is suppressed, because sending it takes many short turns.
-        client.send(&format!("CLIENT REPLY SKIP\n{command}\nWAIT 1 0"));
-        other.assert_replies("SET other 1\nGET other", "+OK | '1'");
-        client.assert_received("1");
-        let duration = read_cpu_time(&cluster, "event-loop") - start_time;
-        println!("{command}: {duration:?}");
-        durations.push(duration);
+        let duration = measure_offloaded_action(&cluster, command, || {
+            // The reply is suppressed, because sending it takes many short turns.
+            client.send(&format!("CLIENT REPLY SKIP\n{command}\nWAIT 1 0"));
+            other.assert_replies("SET other 1\nGET other", "+OK | '1'");
+            client.assert_received("1");
+        });
+        max_duration = max_duration.max(duration);
     }
     client.assert_replies("EXISTS {t}z\nSTRLEN {t}s", &format!("0 | {}", last_offset + 1));
     assert_eq!(client.read_info_counter("total_error_replies"), 0);
-    durations
+    max_duration
 }
 
 #[test]
-fn event_loop_stays_free_with_a_million_members() {
-    run_expensive_commands(1_000_000);
+fn expensive_commands_run_on_another_thread() {
+    measure_expensive_commands(200_000);
 }
 
 #[test]
-#[ignore = "takes a minute and 3 GB of memory"]
-fn event_loop_stays_free_with_ten_million_members() {
-    run_expensive_commands(10_000_000);
+#[ignore = "a benchmark, which needs a quiet machine and 3 GB of memory"]
+fn benchmark_event_loop_during_expensive_commands() {
+    for length in [1_000_000, 10_000_000] {
+        // The time is the sum of all turns, including those that send the record.
+        let limit = Duration::from_nanos(25) * length as u32;
+        let duration = measure_expensive_commands(length);
+        assert!(duration < limit, "{duration:?} exceeds {limit:?}");
+    }
 }
 
 #[test]
 fn event_loop_compiles_no_long_script_and_loads_no_library() {
-    assert_cpu_times_below(Duration::from_millis(5), || vec![measure_first_function_call()]);
+    measure_first_function_call();
+}
+
+#[test]
+#[ignore = "a benchmark, which needs a quiet machine"]
+fn benchmark_event_loop_during_the_first_function_call() {
+    let duration = measure_first_function_call();
+    assert!(duration < Duration::from_millis(5), "{duration:?}");
 }
 
 fn measure_first_function_call() -> Duration {
@@ -98,12 +106,14 @@ fn measure_first_function_call() -> Duration {
         "#!lua name=long\n{statements} redis.register_function('count', function() return x end)"
     );
     assert_eq!(client.0.call(["FUNCTION", "LOAD", &library]).as_str(), Some("long"));
-    let start_time = read_cpu_time(&cluster, "event-loop");
-    assert_eq!(client.0.call(["FCALL", "count", "0"]).as_integer(), Some(300_000));
-    let call_time = read_cpu_time(&cluster, "event-loop") - start_time;
+    let call_time = measure_offloaded_action(&cluster, "FCALL", || {
+        assert_eq!(client.0.call(["FCALL", "count", "0"]).as_integer(), Some(300_000));
+    });
 
     let script = format!("{statements} return x");
-    assert_eq!(client.0.call(["EVAL", &script, "0"]).as_integer(), Some(300_000));
+    measure_offloaded_action(&cluster, "EVAL", || {
+        assert_eq!(client.0.call(["EVAL", &script, "0"]).as_integer(), Some(300_000));
+    });
     let digest = client.0.call(["SCRIPT", "LOAD", &format!("{script} + 1")]);
     let reply = client.0.call(["EVALSHA", digest.as_str().unwrap(), "0"]);
     assert_eq!(reply.as_integer(), Some(300_001));
@@ -257,9 +267,8 @@ fn event_loop_matches_no_pattern_against_a_long_channel() {
 fn event_loop_matches_no_pattern_against_a_long_channel_of_a_script() {
     let command = ["EVAL", "return redis.call('PUBLISH', ARGV[1], ARGV[2])", "0"];
     let (baseline, duration) = measure_publishing_command(&command, 8 << 20);
-    let is_blocked = duration > baseline + Duration::from_millis(50);
-    let symptom = format!("EVAL used the event loop for {duration:?} instead of {baseline:?}");
-    tercet_testkit::allow_known_failure(if is_blocked { Err(symptom) } else { Ok(()) });
+    KnownLimits { target: Duration::from_millis(50), hard_limit: Duration::from_secs(5) }
+        .check_value("the event loop's time for the match", duration.saturating_sub(baseline));
 }
 
 #[test]

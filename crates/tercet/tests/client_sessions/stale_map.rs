@@ -143,10 +143,10 @@ fn redis_py_is_sent_to_another_zone_by_a_node_without_leases_and_controllers() {
     }
 }
 
-/// Fails if a write of redis-py gets MOVED within 2 s.
-fn check_no_redirect(client: Client) -> Result<(), String> {
+/// Fails if a write of redis-py gets MOVED within `duration`.
+fn check_no_redirect(client: Client, duration: Duration) -> Result<(), String> {
     let (mut client, start) = (client.set_library("redis-py", "8"), Instant::now());
-    while start.elapsed() < Duration::from_secs(2) {
+    while start.elapsed() < duration {
         let reply = client.call("SET k v");
         match reply.as_error().unwrap() {
             error if error.starts_with("MOVED") => return Err(error.into()),
@@ -159,14 +159,15 @@ fn check_no_redirect(client: Client) -> Result<(), String> {
 #[test]
 fn redis_py_gets_no_redirect_after_two_zones_have_crashed() {
     let cluster = Cluster::start();
-    check_no_redirect(connect_to_isolated_owner(&cluster, Cluster::kill)).unwrap();
+    let client = connect_to_isolated_owner(&cluster, Cluster::kill);
+    check_no_redirect(client, Duration::from_secs(2)).unwrap();
 }
 
 #[test]
 fn redis_py_gets_no_redirect_while_two_zones_are_silent() {
     let cluster = Cluster::start();
     let client = connect_to_isolated_owner(&cluster, Cluster::pause);
-    tercet_testkit::allow_known_failure(check_no_redirect(client));
+    tercet_testkit::expect_known_failure(check_no_redirect(client, DEFAULT_TIMEOUT));
 }
 
 #[test]
@@ -176,7 +177,7 @@ fn unnamed_client_is_sent_to_another_zone_by_a_node_without_leases_and_controlle
     std::thread::sleep(Duration::from_secs(1));
     let reply = client.call("SET k v");
     let error = reply.as_error().filter(|error| error.starts_with("CLUSTERDOWN"));
-    tercet_testkit::allow_known_failure(error.map_or(Ok(()), |error| Err(error.into())));
+    tercet_testkit::expect_known_failure(error.map_or(Ok(()), |error| Err(error.into())));
 }
 
 #[test]
@@ -191,7 +192,7 @@ fn cache_is_invalidated_while_its_owner_is_paused() {
     cluster.connect().call_until_success(["SET", KEY, "new"]);
     reader.0.set_timeout(Duration::from_secs(1));
     let outcome = reader.0.receive().map(drop).map_err(|error| format!("no invalidation: {error}"));
-    tercet_testkit::allow_known_failure(outcome);
+    tercet_testkit::expect_known_failure(outcome);
 }
 
 #[test]
@@ -289,13 +290,14 @@ fn storage_outage_only_delays_requests() {
     cluster.find_nodes(Role::Storage)[..2].iter().for_each(|&index| cluster.pause(index));
     writer.send("SET k 2");
     for client in [&mut writer, &mut idle_client] {
-        client.0.set_timeout(Duration::from_secs(5));
-        tercet_testkit::allow_known_failure(match client.0.receive() {
-            Ok(reply) => reply.as_error().map_or(Ok(()), |error| Err(error.into())),
-            Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => {
-                Err("the connection was closed".into())
-            }
-            Err(_) => Ok(()),
+        client.0.set_timeout(DEFAULT_TIMEOUT);
+        tercet_testkit::expect_known_failure(match client.0.receive() {
+            Ok(reply) => Err(reply.as_error().expect("one zone acknowledged a write").into()),
+            Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => Ok(()),
+            Err(error) => Err(format!("the connection was closed: {error}")),
         });
     }
+    crate::uncommitted_writes::resume_storage(&cluster);
+    let value = cluster.connect().call_until_success(["INCR", "k"]).as_integer();
+    assert!(matches!(value, Some(2..)), "{value:?}");
 }

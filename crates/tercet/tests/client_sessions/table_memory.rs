@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, allow_known_failure, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, KnownLimits, Role, wait_until};
 
 use crate::large_keys::{fill_key, read_metric, restart_node};
 use crate::support::{Client, configure_single_node, drain_owner, start_single_node};
@@ -94,9 +94,8 @@ fn command_on_a_whole_oversized_key_is_not_refused() {
     client.wait_for_reply("HSET {t}h new value", "1");
     client.0.set_timeout(DEFAULT_TIMEOUT);
     assert_eq!(retry_integer_command(&mut client, "HLEN {t}h"), Some(200_001));
-    let peak_bytes = read_peak_bytes(&mut client);
-    let symptom = format!("the peak resident size is {peak_bytes} bytes");
-    allow_known_failure(if peak_bytes > 200 * MEGABYTE { Err(symptom) } else { Ok(()) });
+    KnownLimits { target: 200 * MEGABYTE, hard_limit: 700 * MEGABYTE }
+        .check_value("the peak resident size", read_peak_bytes(&mut client));
 }
 
 /// Storage's estimate of the key is below the limit.
@@ -301,8 +300,8 @@ fn takeover_after_a_large_record_needs_few_copies_of_it_in_storage() {
     assert_eq!(length.as_integer(), Some(100_000));
     let growths = read_peaks().into_iter().zip(old_peaks).map(|(new, old)| new - old);
     let copy_count = growths.max().unwrap() / STREAM_BYTES;
-    let symptom = format!("a storage node grew by {copy_count} times the size of the stream");
-    allow_known_failure(if copy_count > 3 { Err(symptom) } else { Ok(()) });
+    KnownLimits { target: 3, hard_limit: 8 }
+        .check_value("a storage node's growth in copies of the stream", copy_count);
 }
 
 #[test]

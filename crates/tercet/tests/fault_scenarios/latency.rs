@@ -2,7 +2,7 @@
 
 use tercet_bench::experiment::{Experiment, System};
 use tercet_bench::report::Report;
-use tercet_testkit::{allow_known_failure, expect_known_failure};
+use tercet_testkit::{KnownLimits, expect_known_failure};
 
 fn run_game(extra_flags: &str) -> Report {
     let flags = format!(
@@ -34,7 +34,8 @@ fn slow_zone_does_not_delay_writes_in_its_first_seconds() {
 #[test]
 fn slow_zone_delays_no_read_beyond_a_client_timeout() {
     let report = run_game("--fault delay:zone-a@1s");
-    allow_known_failure(check_latency("read p99", report.summary.read.p99_ms, 250.0));
+    KnownLimits { target: 250.0, hard_limit: 5000.0 }
+        .check_value("read p99 in ms", report.summary.read.p99_ms);
 }
 
 #[test]
@@ -42,8 +43,9 @@ fn zone_loss_does_not_delay_reads_of_other_slots() {
     let report = run_game("--fault pause:zone-a@1s+2s");
     let worst_p99_ms =
         report.series.iter().map(|second| second.unaffected.read.p99_ms).fold(0.0, f64::max);
-    allow_known_failure(check_latency("read p99", worst_p99_ms, 1.0));
-    // Quorum reads miss that target without a fault too.
-    let limit_ms = 1.5 * report.series[0].unaffected.read.p99_ms;
-    allow_known_failure(check_latency("read p99", worst_p99_ms, limit_ms));
+    // Quorum reads miss the first target without a fault too.
+    for target in [1.0, 1.5 * report.series[0].unaffected.read.p99_ms] {
+        // Such a read has waited for the end of the pause.
+        KnownLimits { target, hard_limit: 2000.0 }.check_value("read p99 in ms", worst_p99_ms);
+    }
 }

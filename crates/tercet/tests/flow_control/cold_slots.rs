@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use tercet_testkit::{Cluster, Connection, Role, allow_known_failure, expect_known_failure};
+use tercet_testkit::{
+    Cluster, Connection, DEFAULT_TIMEOUT, KnownLimits, Role, expect_known_failure,
+};
 
 use crate::MAX_OUTAGE;
 use crate::slow_link::slow_down_links;
@@ -44,18 +46,22 @@ fn cold_slot_on_slow_storage_is_served_within_the_outage_limit() {
     keys.iter().for_each(|key| _ = client.call_until_success(["SETRANGE", key, "499999", "x"]));
     slow_down_links(&mut cluster);
     let mut connection = restart_owner(&mut cluster);
-    let deadline = Instant::now() + MAX_OUTAGE;
-    let is_refused = loop {
-        let is_late = Instant::now() > deadline;
+    let start_time = Instant::now();
+    let last_refused_key = loop {
+        let is_late = start_time.elapsed() > MAX_OUTAGE;
         keys.iter().for_each(|key| connection.send(["STRLEN", key]).unwrap());
         let refusals = keys.iter().filter(|_| is_refusal(connection.receive().unwrap().as_error()));
-        let is_refused = refusals.count() > 0;
-        if is_late || !is_refused {
-            break is_refused;
+        let refused_keys = Vec::from_iter(refusals);
+        if is_late || refused_keys.is_empty() {
+            break refused_keys.last().copied();
         }
     };
-    let symptom = format!("reads got TRYAGAIN {MAX_OUTAGE:?} after the takeover");
-    allow_known_failure(if is_refused { Err(symptom) } else { Ok(()) });
+    // Reading all keys would take minutes on these links.
+    if let Some(key) = last_refused_key {
+        assert_eq!(client.call_until_success(["STRLEN", key]).as_integer(), Some(500_000));
+    }
+    KnownLimits { target: MAX_OUTAGE, hard_limit: 2 * DEFAULT_TIMEOUT }
+        .check_value("the time until the last key is served", start_time.elapsed());
 }
 
 /// Without controllers, the paused node is never recorded as down.
@@ -66,8 +72,6 @@ fn silent_replica_does_not_delay_the_confirmation_of_a_read() {
     let keys = Vec::from_iter((0..10).map(|index| format!("{{t}}{index}")));
     keys.iter().for_each(|key| _ = client.call_until_success(["SET", key, "value"]));
     client.call_until_success(["CONFIG", "SET", "maxmemory", "1"]);
-    let mut connection = client.connect_to_owner("t").unwrap();
-    connection.set_timeout(tercet_testkit::DEFAULT_TIMEOUT);
     cluster.kill_nodes(&cluster.find_nodes(Role::Controller));
     let mut max_delay = Duration::ZERO;
     for node in cluster.find_nodes(Role::Storage).into_iter().skip(1) {
@@ -75,12 +79,13 @@ fn silent_replica_does_not_delay_the_confirmation_of_a_read() {
         std::thread::sleep(Duration::from_secs(2));
         cluster.pause(node);
         let start_time = Instant::now();
-        _ = connection.try_call(["KEYS", "{t}*"]);
+        let reply = client.call_until_success(["KEYS", "{t}*"]);
+        assert_eq!(reply.as_array().map(<[_]>::len), Some(keys.len()));
         max_delay = max_delay.max(start_time.elapsed());
         cluster.resume(node);
     }
-    let is_late = max_delay >= Duration::from_millis(50);
-    allow_known_failure(if is_late { Err(format!("KEYS took {max_delay:?}")) } else { Ok(()) });
+    KnownLimits { target: Duration::from_millis(50), hard_limit: MAX_OUTAGE }
+        .check_value("the duration of KEYS", max_delay);
 }
 
 #[test]

@@ -14,6 +14,7 @@ use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_until};
 
 /// The limit of promise P5.
 const MAX_OUTAGE: Duration = Duration::from_secs(10);
+const MAX_IDLE_SLOT_DELAY: Duration = Duration::from_secs(1);
 
 fn find_replicas(cluster: &Cluster, key: &str) -> Vec<NodeIndex> {
     let status: Value = serde_json::from_str(&cluster.run_command(&["status", "--json"])).unwrap();
@@ -148,16 +149,19 @@ fn drain_waits_for_a_large_record_and_moves_the_other_slots_meanwhile() {
 
 #[test]
 fn drain_does_not_delay_idle_slots_while_many_others_commit() {
-    check_idle_slot_during_drain(1).unwrap();
+    let delay = measure_idle_slot_during_drain(1);
+    assert!(delay < MAX_IDLE_SLOT_DELAY, "GET took {delay:?}");
 }
 
 #[test]
 fn drain_does_not_delay_idle_slots_while_large_writes_continue() {
-    tercet_testkit::allow_known_failure(check_idle_slot_during_drain(2));
+    tercet_testkit::KnownLimits { target: MAX_IDLE_SLOT_DELAY, hard_limit: 3 * MAX_OUTAGE }
+        .check_value("the duration of GET", measure_idle_slot_during_drain(2));
 }
 
 /// Each of many connections writes `round_count` keys in turn. A round takes 5 s to commit.
-fn check_idle_slot_during_drain(round_count: usize) -> Result<(), String> {
+/// Returns the longest duration of a read.
+fn measure_idle_slot_during_drain(round_count: usize) -> Duration {
     const WRITE_COUNT: usize = 120;
     let cluster = start_slow_cluster_with_two_owners();
     let mut client = cluster.connect();
@@ -192,7 +196,7 @@ fn check_idle_slot_during_drain(round_count: usize) -> Result<(), String> {
     for reply in writers.into_iter().map(|writer| writer.join().unwrap()) {
         assert_eq!(reply.as_error(), None);
     }
-    (max_delay < Duration::from_secs(1)).then_some(()).ok_or(format!("GET took {max_delay:?}"))
+    max_delay
 }
 
 #[test]

@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use tercet_testkit::{
-    Cluster, Connection, DEFAULT_TIMEOUT, Role, expect_known_failure, wait_for_value, wait_until,
+    Cluster, Connection, DEFAULT_TIMEOUT, KnownLimits, Role, expect_known_failure, wait_for_value,
+    wait_until,
 };
 
 use crate::{Keys, NodeScan, collect_keys};
@@ -92,12 +93,14 @@ fn dbsize_does_not_repeat_the_slots_of_a_node_that_fails_after_its_reply() {
     let first_count = count_keys(&addresses[0]).unwrap();
     cluster.kill(cluster.find_nodes(Role::Compute)[0]);
     wait_for_slot_count(&cluster, &addresses[0], 0);
-    let other_count: Option<i64> = addresses[1..].iter().map(count_keys).sum();
-    let total =
-        other_count.map(|count| count + first_count).filter(|&total| total > keys.len() as i64);
-    tercet_testkit::allow_known_failure(
-        total.map_or(Ok(()), |total| Err(format!("the sum is {total}"))),
-    );
+    // A refusal is no wrong answer.
+    let Some(other_count) = addresses[1..].iter().map(count_keys).sum::<Option<i64>>() else {
+        return;
+    };
+    let repeated_count = first_count + other_count - keys.len() as i64;
+    assert!(repeated_count >= 0, "DBSIZE omitted {} keys", -repeated_count);
+    KnownLimits { target: 0, hard_limit: first_count }
+        .check_value("the number of keys that were counted twice", repeated_count);
 }
 
 /// A node cannot tell that the call starts a new round.
@@ -116,9 +119,16 @@ fn repeated_dbsize_succeeds_after_a_planned_move() {
     };
     assert_eq!(count_refusals(), 0);
     cluster.run_command(&["drain", &addresses[0]]);
-    tercet_testkit::allow_known_failure(
-        (count_refusals() == 0).then_some(()).ok_or("DBSIZE got TRYAGAIN".into()),
-    );
+    let (start_time, mut refusal_duration) = (Instant::now(), Duration::ZERO);
+    wait_until("DBSIZE succeeds on both nodes", DEFAULT_TIMEOUT, || {
+        let is_refused = count_refusals() > 0;
+        if is_refused {
+            refusal_duration = start_time.elapsed();
+        }
+        !is_refused
+    });
+    KnownLimits { target: Duration::ZERO, hard_limit: Duration::from_secs(20) }
+        .check_value("the time for which DBSIZE gets TRYAGAIN", refusal_duration);
 }
 
 /// The client repeats only the refused call, until it is too late to relate it to the others.

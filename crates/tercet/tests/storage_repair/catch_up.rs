@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tercet_log::HashRange;
 use tercet_log::message::{ReadItem, ReadOperation, ReadTarget};
 use tercet_net::Service;
-use tercet_testkit::{Cluster, NodeIndex, Role, allow_known_failure, wait_until};
+use tercet_testkit::{Cluster, KnownLimits, NodeIndex, Role, wait_until};
 
 use crate::proxy::Proxy;
 use crate::wire::WireClient;
@@ -151,10 +151,11 @@ fn writes_resume_within_the_outage_limit_if_both_remaining_replicas_lag() {
     cluster.kill(partner);
     let address = &cluster.get_addresses(Role::Compute)[0];
     let write_value = || tercet_testkit::Connection::open(address)?.try_call(["SET", "key", "new"]);
-    let deadline = Instant::now() + Duration::from_secs(10);
-    while Instant::now() < deadline && !write_value().is_ok_and(|reply| reply.is_ok()) {
-        sleep(Duration::from_millis(100));
-    }
-    let is_late = Instant::now() >= deadline;
-    allow_known_failure(if is_late { Err("no write succeeded for 10 s".into()) } else { Ok(()) });
+    let limits =
+        KnownLimits { target: Duration::from_secs(10), hard_limit: Duration::from_secs(120) };
+    let start_time = Instant::now();
+    wait_until("a write succeeds", limits.hard_limit, || {
+        write_value().is_ok_and(|reply| reply.is_ok())
+    });
+    limits.check_value("the time without writes", start_time.elapsed());
 }

@@ -113,10 +113,10 @@ fn write_acknowledged_beside_a_cloned_machine_survives() {
         fs::remove_file(&path).unwrap();
         fs::write(&path, mark).unwrap();
     });
-    assert!(["old", "new"].contains(&value.as_str()), "{value}");
-    tercet_testkit::allow_known_failure(
-        (value == "new").then_some(()).ok_or("an acknowledged write was lost".into()),
-    );
+    let lost_count = ["new", "old"].iter().take_while(|written| **written != value).count();
+    // Only the write that was acknowledged beside the copy is at risk.
+    tercet_testkit::KnownLimits { target: 0, hard_limit: 1 }
+        .check_value("the number of lost writes", lost_count);
 }
 
 /// The owner, the original process of `a`, and `c` overwrite a key while the other processes are

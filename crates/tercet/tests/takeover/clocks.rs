@@ -7,7 +7,6 @@ use tercet_testkit::{NodeIndex, ShiftedClock};
 use super::*;
 
 const HOUR_MS: i64 = 3_600_000;
-const SHORT_TTL_ERROR: &str = "an unacknowledged write took effect with a shorter TTL";
 
 /// Restarts the compute and storage nodes of `zone` on a clock that the test controls.
 fn install_clock(cluster: &mut Cluster, zone: &str) -> ShiftedClock {
@@ -212,18 +211,28 @@ fn time_follows_the_clock_that_expiry_uses() {
 
 #[test]
 fn ttl_from_a_stopped_clock_is_withdrawn() {
-    check_ttl_after_pause("SET @ value EX 3600", &[Role::Compute], |_| {}).unwrap();
+    assert_eq!(
+        measure_ttl_after_pause("SET @ value EX 3600", &[Role::Compute], |_| {}).shortfall_ms,
+        0
+    );
 }
 
 /// The size of the value makes GETEX run on another thread.
 #[test]
 fn offloaded_ttl_from_a_stopped_clock_is_withdrawn() {
-    check_ttl_after_pause("GETEX @ EX 3600", &[Role::Compute], |_| {}).unwrap();
+    assert_eq!(
+        measure_ttl_after_pause("GETEX @ EX 3600", &[Role::Compute], |_| {}).shortfall_ms,
+        0
+    );
 }
 
 #[test]
 fn ttl_from_a_stopped_zone_is_withdrawn() {
-    check_ttl_after_pause("SET @ value EX 3600", &[Role::Storage, Role::Compute], |_| {}).unwrap();
+    assert_eq!(
+        measure_ttl_after_pause("SET @ value EX 3600", &[Role::Storage, Role::Compute], |_| {})
+            .shortfall_ms,
+        0
+    );
 }
 
 /// The next process has only the replica's slow clock to show that the records may be misdated.
@@ -231,22 +240,24 @@ fn ttl_from_a_stopped_zone_is_withdrawn() {
 #[test]
 fn ttl_from_a_stopped_zone_is_withdrawn_after_a_crash_of_the_owner() {
     let roles = [Role::Storage, Role::Compute];
-    let outcome = check_ttl_after_pause("SET @ value EX 3600", &roles, |cluster| {
+    let outcome = measure_ttl_after_pause("SET @ value EX 3600", &roles, |cluster| {
         std::thread::sleep(Duration::from_millis(100));
         cluster.restart(cluster.find_nodes(Role::Compute)[0]);
     });
-    assert_ne!(outcome, Err(SHORT_TTL_ERROR.to_owned()));
+    assert!(outcome.shortfall_ms == 0 || outcome.has_timed_out, "{outcome:?}");
 }
 
 /// The claim cannot tell the paused replica's records from ones that the failed replica has too.
 #[test]
 fn ttl_from_a_stopped_zone_is_withdrawn_while_another_replica_is_down() {
     let roles = [Role::Storage, Role::Compute];
-    let outcome = check_ttl_after_pause("SET @ value EX 3600", &roles, |cluster| {
+    let outcome = measure_ttl_after_pause("SET @ value EX 3600", &roles, |cluster| {
         std::thread::sleep(Duration::from_millis(100));
         cluster.kill(cluster.find_nodes(Role::Storage)[1]);
     });
-    tercet_testkit::allow_known_failure(outcome);
+    // A TTL is early by no more than the pause of 5 s, which a loaded machine prolongs.
+    tercet_testkit::KnownLimits { target: 0, hard_limit: 15_000 }
+        .check_value("the shortfall of a TTL in ms", outcome.shortfall_ms);
 }
 
 /// The owner ends its epoch to withdraw the write, and claims a reserved one.
@@ -320,11 +331,11 @@ fn earlier_clock_step_ends_no_epoch_at_a_reconnection() {
     assert!(!log.contains("clocks had stopped"), "{log}");
 }
 
-fn check_ttl_after_pause(
+fn measure_ttl_after_pause(
     command: &str,
     paused_roles: &[Role],
     on_resume: impl FnOnce(&mut Cluster),
-) -> Result<(), String> {
+) -> TtlOutcome {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
     let clock = ShiftedClock::create(&cluster.directory().join("clock"), 0);
     let nodes = Vec::from_iter(paused_roles.iter().map(|&role| cluster.find_nodes(role)[0]));
@@ -349,16 +360,23 @@ fn check_ttl_after_pause(
     clock.set_offsets(offset_ms, offset_ms);
     nodes.iter().for_each(|&node| cluster.resume(node));
     on_resume(&mut cluster);
-    let mut outcome = Ok(());
+    let mut shortfall_ms = 0;
     for (connection, key) in connections.iter_mut().zip(&keys) {
         let is_acknowledged = connection.receive().is_ok_and(|reply| reply.as_error().is_none());
         let deadline_ms = client.call_until_success(["PEXPIRETIME", key]).as_integer().unwrap();
         assert!(!is_acknowledged || deadline_ms >= min_deadline_ms, "{key} expires early");
-        if (0..min_deadline_ms).contains(&deadline_ms) {
-            outcome = Err(SHORT_TTL_ERROR.to_owned());
+        if deadline_ms >= 0 {
+            shortfall_ms = shortfall_ms.max(min_deadline_ms - deadline_ms);
         }
     }
     let log = cluster.read_log(cluster.find_nodes(Role::Compute)[0]);
-    let suffix = if log.contains("the other replicas are late") { " after a timeout" } else { "" };
-    outcome.map_err(|error| error + suffix)
+    TtlOutcome { shortfall_ms, has_timed_out: log.contains("the other replicas are late") }
+}
+
+#[derive(Debug)]
+struct TtlOutcome {
+    /// How much too early the first unacknowledged write that took effect expires.
+    shortfall_ms: i64,
+    /// The claim has ended its wait for the other replicas.
+    has_timed_out: bool,
 }
