@@ -10,3 +10,5 @@
 - **Tests:** `one_field_of_an_oversized_hash_is_read_within_the_limit`, `fetched_fields_of_an_oversized_hash_are_evicted`, `command_on_a_whole_oversized_key_is_not_refused`.
 - **Cost:** a command on the whole key delays its connection for the load, up to 60 s.
 - **Open:** that load still exceeds the limit. A rank or a length would otherwise have to be computed by storage.
+- **Under concurrency (model-run):** three runs of 60 to 75 s found no wrong answer in about 100,000 commands. Twelve connections used members, shared counters, transactions, scripts and
+  whole-key commands on keys of 2 to 9 times the limit, while the owner was killed or paused and a replica was paused.

@@ -390,3 +390,21 @@ fn slow_scan_lists_slots_that_moved_long_before_it_reaches_their_former_owner() 
     set_minute(21 * 24 * 60);
     assert_eq!(NodeScan::open(&addresses[2]).read_rest(), Keys::new());
 }
+
+/// A node cannot tell the call from the start of a new scan.
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn scan_is_complete_after_a_pause_of_hours_between_two_nodes() {
+    let (mut cluster, expected) = start_with_keys();
+    let set_minute = install_clock(&mut cluster);
+    let addresses = cluster.get_addresses(Role::Compute);
+    let scan_node = |address: &String| NodeScan::open(address).read_rest();
+    let mut actual = Keys::from_iter(addresses[..2].iter().flat_map(scan_node));
+    cluster.run_command(&["drain", &addresses[2]]);
+    set_minute(120);
+    actual.extend(scan_node(&addresses[2]));
+    expect_known_failure(match expected.difference(&actual).count() {
+        0 => Ok(()),
+        missing_count => Err(format!("SCAN omitted {missing_count} keys")),
+    });
+}
