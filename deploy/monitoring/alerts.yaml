@@ -23,6 +23,26 @@ groups:
         annotations:
           summary: "Moves have been frozen for a day, so restarted nodes get no slots back"
           runbook: docs/runbook.md#a-node-is-down
+      - alert: TercetUpgradeNotFinalized
+        expr: max by (job) (tercet_controller_upgrade_pending) == 1
+        for: 24h
+        labels: {severity: warning}
+        annotations:
+          summary: "An upgrade began a day ago and is not finalized, so some of its fixes are inactive"
+          runbook: docs/runbook.md#an-upgrade-is-not-finalized
+      - alert: TercetCertificateExpiring
+        expr: max by (job, kind) (tercet_controller_certificates{state="expiring"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.kind }} certificate of {{ $value }} nodes expires soon"
+          runbook: docs/runbook.md#a-certificate-expires
+      - alert: TercetCertificateExpired
+        expr: max by (job, kind) (tercet_controller_certificates{state="expired"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The {{ $labels.kind }} certificate of {{ $value }} nodes has expired, so new connections fail"
+          runbook: docs/runbook.md#a-certificate-expires
       - alert: TercetDiskFull
         expr: tercet_storage_disk_full == 1
         labels: {severity: critical}

@@ -5,6 +5,7 @@
 #![forbid(unsafe_code)]
 
 mod backup_reports;
+mod certificate;
 mod change_times;
 mod command;
 mod delta;
@@ -20,6 +21,7 @@ pub mod status;
 mod topology;
 
 pub use backup_reports::BackupReports;
+pub use certificate::*;
 pub use change_times::ChangeTimes;
 pub use command::*;
 pub use delta::TopologyDelta;
@@ -28,5 +30,5 @@ pub use report::*;
 pub use round_trips::*;
 pub use slot_map::*;
 pub use state::{ClusterState, Format1State, Format2State};
-pub use status::ClusterStatus;
+pub use status::{ClusterStatus, format_trust_advice};
 pub use topology::*;

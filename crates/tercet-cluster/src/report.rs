@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tercet_log::{DiskMark, Incarnation, LEASE_DURATION, NodeId, Slot, SlotRange};
 
+use crate::CertificateStatus;
 use crate::round_trips::find_quorum_round_trip;
 
 /// A storage node also reports at once when one of its lists changes.
@@ -46,6 +47,9 @@ pub struct StorageReport {
     pub has_blocked_io: bool,
     /// After a reboot, some slots need a running owner or all three replicas.
     pub is_disk_unconfirmed: bool,
+    /// Names this process in `tercet trust-disks`. `None` if that command cannot help it.
+    pub boot_id: Option<u64>,
+    pub certificates: Vec<CertificateStatus>,
 }
 
 impl StorageReport {
@@ -118,6 +122,7 @@ pub struct ComputeReport {
     pub is_brief: bool,
     /// The release of a slot waits for a command or a record. The node limits that wait.
     pub is_release_delayed: bool,
+    pub certificates: Vec<CertificateStatus>,
 }
 
 impl ComputeReport {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tercet_log::{Epoch, NodeId, Slot};
 use tercet_wire::{ClusterVersion, decode_message};
 
-use crate::{KeyLoad, ReplicaSet, SlotLoad, Topology};
+use crate::{CertificateKind, CertificateStatus, KeyLoad, ReplicaSet, SlotLoad, Topology};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -54,6 +54,46 @@ pub struct ClusterStatus {
     /// Set while a node supports a version above `cluster_version`.
     #[serde(default)]
     pub upgrade: Option<UpgradeStatus>,
+}
+
+impl ClusterStatus {
+    /// Each certificate of a node that is in use, with the node's address.
+    pub fn iter_certificates(&self) -> impl Iterator<Item = (&String, &CertificateStatus)> {
+        let controllers = self.controllers.iter().map(|node| (&node.address, &node.certificates));
+        let storage = self.storage_nodes.iter().map(|node| (&node.address, &node.certificates));
+        let compute = self.compute_nodes.iter().map(|node| (&node.address, &node.certificates));
+        (controllers.chain(storage).chain(compute))
+            .flat_map(|(address, list)| list.iter().map(move |certificate| (address, certificate)))
+    }
+
+    /// The earliest expiry among the nodes' certificates of `kind`.
+    pub fn find_expiry_time_ms(&self, kind: CertificateKind) -> Option<u64> {
+        let certificates = self.iter_certificates().filter(|(_, other)| other.kind == kind);
+        certificates.map(|(_, certificate)| certificate.expiry_time_ms).min()
+    }
+
+    /// Whether the restart of any one node would leave every slot served, and interrupt no move.
+    pub fn is_restart_safe(&self) -> bool {
+        self.is_stable
+            && self.slot_counts.under_replicated == 0
+            && self.controllers.iter().all(ControllerStatus::is_current)
+            && (self.storage_nodes.iter())
+                .all(|node| node.stale_slot_count == 0 && node.lagging_slot_count == 0)
+    }
+}
+
+/// Names the command that trusts `disks`, each of which is an address and a boot ID.
+pub fn format_trust_advice<'a>(
+    missing_node: &str,
+    disks: impl Iterator<Item = (&'a str, u64)>,
+) -> Option<String> {
+    let names = String::from_iter(disks.map(|(address, id)| format!(" {address}/{id:016x}")));
+    (!names.is_empty()).then(|| {
+        format!(
+            "If {missing_node} cannot be started, and none of these disks was restored from a copy, \
+             run `tercet trust-disks{names}`."
+        )
+    })
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,11 +176,21 @@ pub enum NodeState {
     /// Draining and without slots: the node can be stopped.
     Drained,
     Down,
+    /// A compute node that is down, and whose share of the slots other nodes have for good. Since
+    /// [`REPLACED_STATE_VERSION`].
+    Replaced,
 }
 
+pub const REPLACED_STATE_VERSION: ClusterVersion = ClusterVersion(6);
+
 impl NodeState {
-    pub const ALL: [Self; 5] =
-        [Self::Up, Self::Degraded, Self::Draining, Self::Drained, Self::Down];
+    pub const ALL: [Self; 6] =
+        [Self::Up, Self::Degraded, Self::Draining, Self::Drained, Self::Down, Self::Replaced];
+
+    /// Whether the cluster no longer needs the node.
+    pub fn is_retired(self) -> bool {
+        matches!(self, Self::Drained | Self::Replaced)
+    }
 
     pub fn as_str(self) -> &'static str {
         match self {
@@ -149,6 +199,7 @@ impl NodeState {
             Self::Draining => "draining",
             Self::Drained => "drained",
             Self::Down => "down",
+            Self::Replaced => "replaced",
         }
     }
 }
@@ -161,6 +212,17 @@ pub struct ControllerStatus {
     pub state: NodeState,
     /// Raft log entries that the controller lacks.
     pub lag_entry_count: u64,
+    #[serde(default)]
+    pub certificates: Vec<CertificateStatus>,
+}
+
+impl ControllerStatus {
+    /// In log entries. More than a few append requests hold.
+    const MAX_LAG: u64 = 100;
+
+    pub fn is_current(&self) -> bool {
+        self.state == NodeState::Up && self.lag_entry_count <= Self::MAX_LAG
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -184,6 +246,8 @@ pub struct ComputeStatus {
     /// The nodes that get the slots whose preferred node this is.
     #[serde(default)]
     pub successors: Vec<NodeId>,
+    #[serde(default)]
+    pub certificates: Vec<CertificateStatus>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -204,6 +268,11 @@ pub struct StorageStatus {
     pub has_blocked_io: bool,
     #[serde(default)]
     pub is_disk_unconfirmed: bool,
+    /// See [`crate::StorageReport::boot_id`].
+    #[serde(default)]
+    pub boot_id: Option<u64>,
+    #[serde(default)]
+    pub certificates: Vec<CertificateStatus>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -93,8 +93,9 @@ async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
     // The first reading calibrates the cycle counter, which takes milliseconds.
     quanta::Instant::now();
     let network = Network::for_node(&config.node)?;
-    if let Some(address) = &config.replica_listen {
+    for address in config.replica_listen.iter().chain(&config.bus_listen) {
         network.check_listen_address(address)?;
+        config.node.check_reachable(address)?;
     }
     // Binding first keeps a duplicate process from displacing the one that has the address.
     let client_listener = ClientListener::bind(&config)?;

@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+mod certificates;
 mod clocks;
 mod digest_relay;
 mod discovery;
@@ -13,13 +14,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use tercet_cluster::message::{Request, Response};
 use tercet_cluster::{
-    ClientCommand, ClusterStatus, CommandOutput, CommandResult, ComputeRegistration, ComputeReport,
-    ControllerError, REPLICA_RECOVERY_KEY, StorageRegistration, StorageReport, Topology,
+    CertificateStatus, ClientCommand, ClusterStatus, CommandOutput, CommandResult,
+    ComputeRegistration, ComputeReport, ControllerError, REPLICA_RECOVERY_KEY, StorageRegistration,
+    StorageReport, Topology,
 };
 use tercet_log::{DiskMark, NodeId};
 use tercet_net::Network;
 use tokio::sync::{mpsc, oneshot, watch};
 
+pub use crate::certificates::describe_certificates;
 pub use crate::clocks::read_controller_clocks;
 pub use crate::digest_relay::DigestRelay;
 use crate::session::{PendingRequest, Report, SessionDriver};
@@ -32,6 +35,7 @@ use crate::session::{PendingRequest, Report, SessionDriver};
 /// but the request may still take effect. When a request returns, the topology reflects it.
 #[derive(Clone)]
 pub struct ControllerClient {
+    network: Network,
     requests: mpsc::UnboundedSender<PendingRequest>,
     report: watch::Sender<Option<Report>>,
     topology: watch::Receiver<Arc<Topology>>,
@@ -47,7 +51,7 @@ impl ControllerClient {
         let (report, report_receiver) = watch::channel(None);
         let (topology_sender, topology) = watch::channel(Arc::default());
         let driver = SessionDriver::new(
-            network,
+            network.clone(),
             controller_addresses,
             request_receiver,
             report_receiver,
@@ -57,7 +61,7 @@ impl ControllerClient {
         let session_count = driver.session_count.clone();
         let refusal = driver.refusal.clone();
         tokio::spawn(driver.run());
-        Self { requests, report, topology, leader_message_count, session_count, refusal }
+        Self { network, requests, report, topology, leader_message_count, session_count, refusal }
     }
 
     /// Includes heartbeats, so it increases while the client has a session with a leader.
@@ -103,6 +107,10 @@ impl ControllerClient {
         registration: StorageRegistration,
     ) -> Result<(NodeId, Option<DiskMark>), ControllerError> {
         self.register_node(ClientCommand::RegisterStorage(registration)).await
+    }
+
+    pub fn describe_certificates(&self) -> Vec<CertificateStatus> {
+        describe_certificates(&self.network)
     }
 
     /// Sends `report` once the node is registered, in place of any that is still unsent.

@@ -66,9 +66,10 @@ async fn run_controller(config: ControllerConfig) -> anyhow::Result<()> {
         RaftNode::open(&config.node, &config.data_dir, network.clone())
     };
     let describe_error = || format!("cannot open --data-dir {}", config.data_dir.display());
-    let mut node = open_node().with_context(describe_error)?;
-    node.trusts_disk = config.trust_disk;
-    let node = Arc::new(node);
+    let node = Arc::new(open_node().with_context(describe_error)?);
+    if config.trust_disk {
+        node.trust_disk();
+    }
     let (relays, leader) = (RelayFactory::new(network.clone()), watch::Sender::new(None));
     let controller = Arc::new(Controller { config, node, relays, session_runtime, leader });
     monitoring::spawn_server(&controller, network).await?;
@@ -109,6 +110,7 @@ async fn accept_connections(
                 Service::Controller => session::serve_client(&controller, connection).await,
                 Service::Raft => controller.node.serve_peer(&preamble, connection).await,
                 Service::Clock => send_clock(&controller, connection).await,
+                Service::DiskTrust => controller.node.serve_disk_trust(connection).await,
                 service => Err(anyhow::anyhow!("a controller does not offer service {service:?}")),
             };
             if let Err(error) = result {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
 
 use parking_lot::Mutex;
-use tercet_cluster::status::{NodeState, OutdatedProcess, UpgradeStatus};
+use tercet_cluster::status::{OutdatedProcess, UpgradeStatus};
 use tercet_cluster::{ClientCommand, ClusterStatus, Command, Topology};
 use tercet_net::Peer;
 use tercet_wire::ClusterVersion;
@@ -29,7 +29,7 @@ impl PeerVersions {
         scopeguard::guard((), move |()| _ = self.connections.lock().remove(&peer.socket_address))
     }
 
-    /// Every member, and every node that is not drained, must support a version, and so must the
+    /// Every member, and every node that is not drained or replaced, must support a version, and so must the
     /// admin commands that are running. `target` defaults to the highest that a node supports.
     pub fn get_upgrade_status(
         &self,
@@ -55,9 +55,7 @@ impl PeerVersions {
         let storage = status.storage_nodes.iter().map(|n| ("storage node", &n.address, n.state));
         let compute = status.compute_nodes.iter().map(|n| ("compute node", &n.address, n.state));
         let node_versions = (controllers.chain(storage).chain(compute))
-            .filter(|(_, address, state)| {
-                *state != NodeState::Drained || nodes.contains_key(address)
-            })
+            .filter(|(_, address, state)| !state.is_retired() || nodes.contains_key(address))
             .map(|(role, address, _)| (format!("{role} {address}"), nodes.get(address).copied()));
         let command_versions = (commands.into_iter())
             .map(|(ip, version)| (format!("backup or admin command on {ip}"), Some(version)));

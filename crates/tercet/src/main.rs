@@ -48,6 +48,8 @@ enum Command {
     Controller(tercet_controller::ControllerConfig),
     /// Show the state of a cluster and what is wrong with it
     Status(admin::StatusArgs),
+    /// Exit with status 0 only if the next node of a rolling restart can be stopped now
+    CheckRestart(admin::ConnectionArgs),
     /// Move all slots off a compute or storage node
     Drain(admin::DrainArgs),
     /// Spread the slots evenly over the nodes
@@ -60,6 +62,8 @@ enum Command {
     FinalizeUpgrade(admin::ConnectionArgs),
     /// Replace a controller by one at another address
     ReplaceController(admin::ReplaceControllerArgs),
+    /// Let rebooted storage nodes or controllers serve although a peer stays down
+    TrustDisks(admin::TrustDisksArgs),
     /// Rebuild the replica sets from the storage nodes, after two controllers' disks were lost
     RecoverReplicas(admin::RecoverReplicasArgs),
     /// Copy data from RDB files, or from a live Redis or Valkey cluster
@@ -106,12 +110,14 @@ fn run_command() -> anyhow::Result<()> {
         Command::Storage(config) => tercet_storage::run(config),
         Command::Controller(config) => tercet_controller::run(config),
         Command::Status(arguments) => admin::run_status(arguments),
+        Command::CheckRestart(arguments) => admin::run_check_restart(arguments),
         Command::Drain(arguments) => admin::run_drain(arguments),
         Command::Rebalance(arguments) => admin::run_rebalance(arguments),
         Command::FreezeMoves(arguments) => admin::run_set_moves_frozen(arguments, true),
         Command::ResumeMoves(arguments) => admin::run_set_moves_frozen(arguments, false),
         Command::FinalizeUpgrade(arguments) => admin::run_finalize_upgrade(arguments),
         Command::ReplaceController(arguments) => admin::run_replace_controller(arguments),
+        Command::TrustDisks(arguments) => admin::run_trust_disks(arguments),
         Command::RecoverReplicas(arguments) => admin::run_recover_replicas(arguments),
         Command::Import(arguments) => tercet_import::run_import(arguments),
         Command::Export(arguments) => tercet_export::run_export(arguments),

@@ -1,11 +1,11 @@
 //! Describes a [`ClusterStatus`] in sentences for an operator.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::status::{ClusterStatus, ComputeStatus, NodeState, StorageStatus};
-
-/// In log entries. More than a few append requests hold.
-const MAX_CONTROLLER_LAG: u64 = 100;
+use crate::status::{
+    ClusterStatus, ComputeStatus, NodeState, RangeState, RangeStatus, StorageStatus,
+};
+use crate::{CertificateKind, CertificateState, format_trust_advice};
 
 const MAX_LISTED_ADDRESSES: usize = 5;
 
@@ -34,7 +34,7 @@ fn find_problems(status: &ClusterStatus) -> Vec<String> {
     let counts = status.slot_counts;
     let down_controllers = status.controllers.iter().filter(|node| node.state == NodeState::Down);
     let lagging_controllers = (status.controllers.iter())
-        .filter(|node| node.state == NodeState::Up && node.lag_entry_count > MAX_CONTROLLER_LAG);
+        .filter(|node| node.state == NodeState::Up && !node.is_current());
     let slot_problems = [
         describe_slots(
             counts.without_quorum,
@@ -74,7 +74,11 @@ fn find_problems(status: &ClusterStatus) -> Vec<String> {
             "Rebooted storage nodes that wait for both other zones",
             |node| node.is_disk_unconfirmed,
         )
-        .filter(|_| counts.under_replicated > 0),
+        .filter(|_| counts.under_replicated > 0)
+        .map(|problem| match describe_trust_command(status) {
+            Some(advice) => format!("{problem} {advice}"),
+            None => problem,
+        }),
         list_compute_nodes(status, "Compute nodes with a wrong wall clock", |node| {
             node.is_clock_skewed
         }),
@@ -89,19 +93,61 @@ fn find_problems(status: &ClusterStatus) -> Vec<String> {
         .into_iter()
         .flatten()
         .chain(zone_problems)
+        .chain(find_certificates(status, CertificateState::Expired, "has expired"))
         .chain(node_problems.into_iter().flatten())
+        .chain(find_certificates(status, CertificateState::Expiring, "expires soon"))
         .collect()
+}
+
+fn find_certificates(
+    status: &ClusterStatus,
+    state: CertificateState,
+    description: &str,
+) -> impl Iterator<Item = String> {
+    CertificateKind::ALL.into_iter().filter_map(move |kind| {
+        let certificates = (status.iter_certificates())
+            .filter(|(_, certificate)| certificate.kind == kind && certificate.state == state);
+        let label = format!("Nodes whose {} certificate {description}", kind.as_str());
+        list_addresses(&label, certificates.map(|(address, _)| address))
+    })
+}
+
+/// Names only the disks of unserved slots with one replica down. Trust in another would serve nothing.
+fn describe_trust_command(status: &ClusterStatus) -> Option<String> {
+    let nodes = &status.storage_nodes;
+    let down_nodes = BTreeSet::from_iter(
+        nodes.iter().filter(|node| node.state == NodeState::Down).map(|node| node.id),
+    );
+    let ranges = status.ranges.iter().filter(|range| {
+        range.state != RangeState::Serving
+            && range.replicas.iter().filter(|id| down_nodes.contains(id)).count() == 1
+    });
+    let replicas = BTreeSet::from_iter(ranges.flat_map(|range| range.replicas));
+    let disks = (nodes.iter())
+        .filter(|node| node.is_disk_unconfirmed && replicas.contains(&node.id))
+        .filter_map(|node| Some((node.address.as_str(), node.boot_id?)));
+    format_trust_advice("the storage nodes that are down", disks)
 }
 
 fn find_activities(status: &ClusterStatus) -> Vec<String> {
     let counts = status.slot_counts;
     let partly_resident_count =
         status.compute_nodes.iter().map(|node| node.partly_resident_slot_count as usize).sum();
+    // A learner copies only while the slot has an owner.
+    let is_blocked =
+        |range: &&RangeStatus| range.learner.is_some() && range.state != RangeState::Serving;
+    let blocked_count: usize = (status.ranges.iter().filter(is_blocked))
+        .map(|range| usize::from(range.last_slot - range.first_slot) + 1)
+        .sum();
     let activities = [
         describe_slots(counts.claiming, "being claimed in a new epoch"),
         describe_slots(counts.in_handoff, "being handed off to another compute node"),
         describe_slots(counts.displaced, "waiting to move to the preferred node"),
-        describe_slots(counts.in_replica_change, "being copied to another storage node"),
+        describe_slots(
+            counts.in_replica_change - blocked_count,
+            "being copied to another storage node",
+        ),
+        describe_slots(blocked_count, "waiting for an owner before a copy to another storage node"),
         describe_slots(partly_resident_count, "partly in memory; other keys are fetched on demand"),
         (status.cold_large_key_count > 0).then(|| {
             format!("Large keys that successors are loading: {}.", status.cold_large_key_count)
@@ -130,7 +176,7 @@ fn find_down_zones(status: &ClusterStatus) -> impl Iterator<Item = &String> {
     let storage_states = status.storage_nodes.iter().map(|node| (&node.zone, node.state));
     let mut zones = BTreeMap::new();
     for (zone, state) in
-        compute_states.chain(storage_states).filter(|&(_, state)| state != NodeState::Drained)
+        compute_states.chain(storage_states).filter(|&(_, state)| !state.is_retired())
     {
         *zones.entry(zone).or_insert(true) &= state == NodeState::Down;
     }

@@ -9,8 +9,8 @@ use tercet_log::{NodeId, QUORUM_SIZE, REPLICA_COUNT, SLOT_COUNT};
 use super::liveness::{Liveness, is_owner_healthy};
 use super::{Planner, bootstrap, diagnosis};
 use crate::status::{
-    ClusterStatus, ComputeStatus, ControllerStatus, NodeState, RangeState, RangeStatus,
-    StorageStatus,
+    ClusterStatus, ComputeStatus, ControllerStatus, NodeState, REPLACED_STATE_VERSION, RangeState,
+    RangeStatus, StorageStatus,
 };
 use crate::{ComputeReport, MAX_REPORTED_KEY_COUNT, Placement, StorageReport, Topology};
 
@@ -148,9 +148,10 @@ fn add_ranges(
 
 fn add_nodes(status: &mut ClusterStatus, topology: &Topology, liveness: &Liveness) {
     let mut slot_counts: BTreeMap<NodeId, usize> = BTreeMap::new();
-    let mut referenced_nodes = BTreeSet::new();
+    let (mut referenced_nodes, mut preferred_nodes) = (BTreeSet::new(), BTreeSet::new());
     for (range, placement) in topology.slots.ranges() {
         referenced_nodes.extend(placement.iter_nodes());
+        preferred_nodes.insert(placement.preferred_node);
         for node in
             placement.replicas.into_iter().chain(placement.advertised_owner.map(|owner| owner.node))
         {
@@ -166,6 +167,12 @@ fn add_nodes(status: &mut ClusterStatus, topology: &Topology, liveness: &Livenes
             (_, _, true) => NodeState::Degraded,
             _ => NodeState::Up,
         };
+    let is_replaced = |id| {
+        topology.get_cluster_version() >= REPLACED_STATE_VERSION
+            && !topology.slots.is_empty()
+            && !referenced_nodes.contains(&id)
+            && !preferred_nodes.contains(&id)
+    };
     let to_milliseconds = |duration: Duration| duration.as_micros() as f64 / 1000.0;
 
     let empty_report = ComputeReport::default();
@@ -175,7 +182,10 @@ fn add_nodes(status: &mut ClusterStatus, topology: &Topology, liveness: &Livenes
             id,
             address: node.address.clone(),
             zone: node.zone.clone(),
-            state: get_state(id, node.is_down, node.is_draining, node.is_degraded),
+            state: match get_state(id, node.is_down, node.is_draining, node.is_degraded) {
+                NodeState::Down if is_replaced(id) => NodeState::Replaced,
+                state => state,
+            },
             slot_count: slot_counts.get(&id).copied().unwrap_or(0),
             partly_resident_slot_count: report.partly_resident_slot_count,
             operations_per_second: report
@@ -191,6 +201,7 @@ fn add_nodes(status: &mut ClusterStatus, topology: &Topology, liveness: &Livenes
             commit_latency_p99_ms: report.commit_latency_p99.map(to_milliseconds),
             is_clock_skewed: report.is_clock_skewed,
             successors: node.successors.clone(),
+            certificates: report.certificates.clone(),
         });
     }
     let empty_report = StorageReport::default();
@@ -210,6 +221,8 @@ fn add_nodes(status: &mut ClusterStatus, topology: &Topology, liveness: &Livenes
             is_disk_full: report.is_disk_full,
             has_blocked_io: report.has_blocked_io,
             is_disk_unconfirmed: report.is_disk_unconfirmed,
+            boot_id: report.boot_id,
+            certificates: report.certificates.clone(),
         });
     }
     status.compute_nodes.sort_by_cached_key(|node| (node.zone.clone(), node.address.clone()));

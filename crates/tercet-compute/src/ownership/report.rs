@@ -92,6 +92,7 @@ impl Reporter {
                 stalled_slots: self.stalled_slots.borrow().clone(),
                 is_brief: false,
                 is_release_delayed: self.release_delays.is_delayed(),
+                certificates: self.controller.describe_certificates(),
             });
         }
     }

@@ -1,12 +1,13 @@
 //! The administrative commands that call the controller.
 
+mod disk_trust;
 mod replica_recovery;
 mod status_text;
 
 use std::io::Write;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use tercet_cluster::status::NodeState;
 use tercet_cluster::{ClientCommand, ClusterStatus};
 use tercet_controller_client::ControllerClient;
@@ -15,6 +16,7 @@ use tercet_net::{Network, NetworkConfig, parse_address};
 use tercet_wire::ClusterVersion;
 use tokio::time::{sleep, timeout};
 
+pub use self::disk_trust::{TrustDisksArgs, run_trust_disks};
 pub use self::replica_recovery::{RecoverReplicasArgs, run_recover_replicas};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -91,6 +93,15 @@ pub fn run_status(args: StatusArgs) -> anyhow::Result<()> {
         } else {
             status_text::format_status(&status)
         })
+    })
+}
+
+pub fn run_check_restart(args: ConnectionArgs) -> anyhow::Result<()> {
+    run_command(args, async |admin| {
+        let status = admin.get_status().await?;
+        let reasons = [&status.problems[..], &status.activities].concat().join(" ");
+        ensure!(status.is_restart_safe(), "the cluster is not stable yet. {reasons}");
+        Ok("One node can be restarted.".to_owned())
     })
 }
 
@@ -210,26 +221,30 @@ fn run_command(
     let network = Network::for_admin(&args.network)?;
     let output = crate::build_runtime()?.block_on(async {
         network.wait_for_name_resolution(&args.network.controllers).await;
-        let client = ControllerClient::spawn(network, args.network.controllers.clone());
-        command(&AdminClient { client, args }).await
+        let client = ControllerClient::spawn(network.clone(), args.network.controllers.clone());
+        command(&AdminClient { client, network, args }).await
     })?;
     Ok(writeln!(std::io::stdout(), "{output}")?)
 }
 
 struct AdminClient {
     client: ControllerClient,
+    network: Network,
     args: ConnectionArgs,
 }
 
 impl AdminClient {
     async fn wait_for_answer<T>(&self, request: impl Future<Output = T>) -> anyhow::Result<T> {
-        timeout(self.args.controller_timeout, request).await.ok().with_context(|| {
-            format!(
-                "no controller leader answered within {:?}; a majority of {} must be running and reachable",
-                self.args.controller_timeout,
-                self.args.network.controllers.join(", ")
-            )
-        })
+        if let Ok(answer) = timeout(self.args.controller_timeout, request).await {
+            return Ok(answer);
+        }
+        let advice = disk_trust::describe_waiting_controllers(&self.network, &self.args).await;
+        bail!(
+            "no controller leader answered within {:?}; a majority of {} must be running and reachable{}",
+            self.args.controller_timeout,
+            self.args.network.controllers.join(", "),
+            advice.map(|advice| format!("\n{advice}")).unwrap_or_default()
+        )
     }
 
     async fn get_status(&self) -> anyhow::Result<ClusterStatus> {
@@ -278,7 +293,7 @@ fn find_node<'a>(status: &'a ClusterStatus, name: &str) -> anyhow::Result<NodeSu
         .chain(storage_nodes)
         .map(|(id, address, state, slot_count)| NodeSummary { id, address, state, slot_count })
         .filter(|node| node.address == name || name.parse() == Ok(node.id.0))
-        .min_by_key(|node| node.state == NodeState::Down)
+        .min_by_key(|node| matches!(node.state, NodeState::Down | NodeState::Replaced))
         .with_context(|| {
             format!(
                 "no compute or storage node has the address or ID {name:?}; see `tercet status`"

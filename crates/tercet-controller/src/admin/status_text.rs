@@ -1,7 +1,9 @@
 //! The text form of `tercet status`.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use bytesize::ByteSize;
-use tercet_cluster::ClusterStatus;
+use tercet_cluster::{CertificateKind, ClusterStatus};
 use tercet_log::SLOT_COUNT;
 
 pub fn format_status(status: &ClusterStatus) -> String {
@@ -71,6 +73,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
             None => format!("The cluster version is {}.", status.cluster_version),
         }),
         Some(status.backup.map_or("No backup has been made.".to_owned(), describe_backup)),
+        describe_certificates(status),
         status.are_moves_frozen.then(|| super::FROZEN_NOTICE.to_owned()),
         format_list("Problems:", &status.problems),
         format_list("In progress:", &status.activities),
@@ -103,9 +106,18 @@ pub fn format_status(status: &ClusterStatus) -> String {
 
 fn describe_backup(backup: tercet_cluster::status::BackupStatus) -> String {
     let age_ms = tercet_net::clock::read_wall_clock_ms().saturating_sub(backup.restorable_time_ms);
-    let age = humantime::format_duration(std::time::Duration::from_secs(age_ms / 1000));
+    let age = humantime::format_duration(Duration::from_secs(age_ms / 1000));
     let kind = if backup.is_continuous { "continuous" } else { "last" };
     format!("The {kind} backup has all writes until {age} ago.")
+}
+
+fn describe_certificates(status: &ClusterStatus) -> Option<String> {
+    let sentences = Vec::from_iter(CertificateKind::ALL.into_iter().filter_map(|kind| {
+        let time = UNIX_EPOCH + Duration::from_millis(status.find_expiry_time_ms(kind)?);
+        let time = humantime::format_rfc3339_seconds(time);
+        Some(format!("The earliest expiry of a {} certificate is {time}.", kind.as_str()))
+    }));
+    (!sentences.is_empty()).then(|| sentences.join(" "))
 }
 
 fn format_usage(used_bytes: u64, total_bytes: u64) -> String {

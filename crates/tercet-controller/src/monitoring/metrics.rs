@@ -7,8 +7,8 @@ use openraft::async_runtime::WatchReceiver;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
-use tercet_cluster::ClusterStatus;
 use tercet_cluster::status::NodeState;
+use tercet_cluster::{CertificateKind, CertificateState, ClusterStatus};
 
 use crate::Controller;
 
@@ -72,6 +72,11 @@ fn encode_status(status: &ClusterStatus, encoder: &mut DescriptorEncoder) -> fmt
         ("backup_stored_bytes", "Size of the current backup", backup.stored_bytes),
         ("backup_gaps", "Gaps in the archived log", backup.gap_count),
         ("cluster_version", "Raised by tercet finalize-upgrade", status.cluster_version.0.into()),
+        (
+            "upgrade_pending",
+            "1 while a node supports a higher cluster version",
+            status.upgrade.is_some().into(),
+        ),
         ("moves_frozen", "1 after tercet freeze-moves", status.are_moves_frozen.into()),
         (
             "cold_large_keys",
@@ -81,6 +86,8 @@ fn encode_status(status: &ClusterStatus, encoder: &mut DescriptorEncoder) -> fmt
     ] {
         encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
     }
+
+    encode_certificates(status, encoder)?;
 
     let counts = status.slot_counts;
     let help = "Slots by state; under_replicated and the in_ states overlap the others";
@@ -109,6 +116,29 @@ fn encode_status(status: &ClusterStatus, encoder: &mut DescriptorEncoder) -> fmt
             nodes
                 .encode_family(&[("node_role", role), ("state", state.as_str())])?
                 .encode_gauge(&count)?;
+        }
+    }
+    Ok(())
+}
+
+fn encode_certificates(status: &ClusterStatus, encoder: &mut DescriptorEncoder) -> fmt::Result {
+    let name = "certificate_expiry_timestamp_seconds";
+    let help = "Earliest expiry among the nodes' certificates of a kind; 0 without one";
+    let mut times = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+    for kind in CertificateKind::ALL {
+        let time = status.find_expiry_time_ms(kind).unwrap_or(0) / 1000;
+        times.encode_family(&[("kind", kind.as_str())])?.encode_gauge(&time)?;
+    }
+
+    let help = "Nodes by the kind and state of their certificates";
+    let mut counts = encoder.encode_descriptor("certificates", help, None, MetricType::Gauge)?;
+    for kind in CertificateKind::ALL {
+        for state in CertificateState::ALL {
+            let certificates = (status.iter_certificates())
+                .filter(|(_, certificate)| certificate.kind == kind && certificate.state == state);
+            counts
+                .encode_family(&[("kind", kind.as_str()), ("state", state.as_str())])?
+                .encode_gauge(&(certificates.count() as u64))?;
         }
     }
     Ok(())

@@ -12,6 +12,7 @@ const SEVERITIES = {
   leader: "ok",
   draining: "changing",
   drained: "changing",
+  replaced: "changing",
   degraded: "warning",
   down: "failed",
   "partly unavailable": "failed",
@@ -88,11 +89,16 @@ function createChart(values) {
   return [chart, createElement("p", "muted", `Last minute, 0 to ${formatMilliseconds(maximum)}`)];
 }
 
+/** Leaves out the nodes that the cluster no longer needs, which may have stopped. */
+function formatUpCount(nodes) {
+  const neededNodes = nodes.filter((node) => !["drained", "replaced"].includes(node.state));
+  return `${neededNodes.filter((node) => node.state !== "down").length}/${neededNodes.length}`;
+}
+
 function createZoneCard(status, zone, color) {
   const [computeNodes, storageNodes] = [status.compute_nodes, status.storage_nodes].map((nodes) =>
     nodes.filter((node) => node.zone === zone),
   );
-  const formatUpCount = (nodes) => `${nodes.filter((node) => node.state !== "down").length}/${nodes.length}`;
   const findMaximum = (field) => Math.max(0, ...computeNodes.map((node) => node[field]));
   const roundTrip = findMaximum("quorum_round_trip_ms");
   const history = [...(roundTripHistories.get(zone) ?? []), roundTrip].slice(-HISTORY_LENGTH);

@@ -7,6 +7,7 @@
 //! if it had lost nothing, and need not find out whether it has.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -14,6 +15,7 @@ use openraft::entry::RaftEntry;
 use openraft::{BasicNode, EntryPayload, Membership};
 use serde::{Deserialize, Serialize};
 use tercet_cluster::ClusterId;
+use tercet_net::{Connection, disk_trust};
 use tokio::time::{Instant, sleep};
 
 use super::rpc::PeerRequest;
@@ -46,22 +48,36 @@ impl LogSummary {
     }
 }
 
+impl RaftNode {
+    /// Lets admission proceed with a quorum.
+    pub fn trust_disk(&self) {
+        self.trusts_disk.store(true, Relaxed);
+    }
+
+    pub async fn serve_disk_trust(&self, connection: Connection) -> anyhow::Result<()> {
+        let (boot_id, is_waiting) = (Some(self.process_id), self.needs_trust.load(Relaxed));
+        Ok(disk_trust::serve_connection(connection, boot_id, is_waiting, || self.trust_disk())
+            .await?)
+    }
+}
+
 /// Returns the least log ID of a candidate that this member may support.
 pub async fn wait_for_admission(node: &RaftNode) -> Option<LogId> {
     let local = node.store.get_summary();
     let volatile_summary = VolatileSummary::new(compute_member_id(&node.address));
-    let mut is_disk_current = node.trusts_disk || volatile_summary.is_disk_current(&local);
+    let mut has_current_summary = volatile_summary.is_disk_current(&local);
     let (mut addresses, mut newest_log_id) = (node.get_peer_addresses(), local.last_log_id);
     let start_time = Instant::now();
     let mut warning_time = start_time + WARNING_INTERVAL;
-    let peers = loop {
+    let (peers, is_disk_current) = loop {
         let peers: Vec<Option<LogSummary>> = join_all(addresses.iter().map(async |address| {
             node.pool.call_peer(address, PeerRequest::GetLogSummary, ALL_PEERS_TIMEOUT).await.ok()
         }))
         .await;
         let mut machine_ids =
             peers.iter().flatten().filter_map(|peer| peer.find_machine_id(&node.address));
-        is_disk_current &= node.trusts_disk || machine_ids.all(|id| id == node.get_machine_id());
+        has_current_summary &= machine_ids.all(|id| id == node.get_machine_id());
+        let is_disk_current = has_current_summary || node.trusts_disk.load(Relaxed);
         // An old disk may name a member that has been replaced since, and never answers. A log with a
         // later membership also has every entry that was committed with that member.
         let newest_peer = peers.iter().flatten().max_by_key(|peer| peer.last_log_id);
@@ -79,8 +95,10 @@ pub async fn wait_for_admission(node: &RaftNode) -> Option<LogId> {
             }
         }
         let has_evidence = is_disk_current || peers.iter().all(Option::is_some);
-        if has_evidence && is_admissible(&local, &peers, start_time.elapsed()) {
-            break peers;
+        let is_admissible = is_admissible(&local, &peers, start_time.elapsed());
+        node.needs_trust.store(is_admissible && !has_evidence, Relaxed);
+        if is_admissible && has_evidence {
+            break (peers, is_disk_current);
         }
         if Instant::now() >= warning_time {
             warning_time += WARNING_INTERVAL;

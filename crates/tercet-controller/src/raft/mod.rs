@@ -22,10 +22,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::future::ready;
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::StreamAppendError;
 use openraft::{EntryPayload, Instant as _, SnapshotPolicy, alias};
@@ -95,8 +96,10 @@ pub struct RaftNode {
     store: LogStore,
     pub history: watch::Sender<TopologyHistory>,
     pub peer_versions: PeerVersions,
-    /// See `--trust-disk`.
-    pub trusts_disk: bool,
+    /// Set by `--trust-disk` or `tercet trust-disks`.
+    trusts_disk: AtomicBool,
+    /// Admission has waited only for evidence that the disk is current.
+    needs_trust: AtomicBool,
     membership_lock: tokio::sync::Mutex<()>,
     /// Set after admission.
     member: OnceLock<Member>,
@@ -126,7 +129,8 @@ impl RaftNode {
             store,
             history: watch::Sender::default(),
             peer_versions: PeerVersions::default(),
-            trusts_disk: false,
+            trusts_disk: false.into(),
+            needs_trust: false.into(),
             membership_lock: Default::default(),
             member: OnceLock::new(),
             peers: Mutex::default(),
@@ -267,10 +271,11 @@ impl RaftNode {
     }
 
     fn get_member(&self) -> anyhow::Result<&Member> {
-        self.member.get().context("the controller has not yet compared its log with its peers; after a reboot it needs both, or --trust-disk")
+        self.member.get().context("the controller has not yet compared its log with its peers; after a reboot it needs both, or `tercet trust-disks`")
     }
 
-    /// Succeeds if this member has caught up and is in contact with a leader or a quorum.
+    /// Succeeds if this member has caught up, is in contact with a leader or a quorum, and can be
+    /// called by its running peers.
     pub fn check_readiness(&self) -> anyhow::Result<()> {
         let member = self.get_member()?;
         let metrics = member.raft.metrics().borrow_watched().clone();
@@ -284,6 +289,9 @@ impl RaftNode {
             "this controller is copying the log"
         );
         ensure!(!self.is_disk_stalled(), "this controller's disk is stalled");
+        if let Some(address) = self.find_unreaching_peer() {
+            bail!("the controller {address} does not reach this one");
+        }
         Ok(())
     }
 

@@ -7,8 +7,9 @@ use std::time::Duration;
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
-use tercet_cluster::find_median;
 use tercet_cluster::status::{ControllerStatus, NodeState};
+use tercet_cluster::{CertificateStatus, find_median};
+use tercet_controller_client::describe_certificates;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -53,6 +54,9 @@ pub struct PeerHealth {
     machine_id: u64,
     /// Random for each process.
     process_id: u64,
+    /// The `process_id` of each member that answers this controller. `None` from an older release.
+    reached_process_ids: Option<Vec<u64>>,
+    certificates: Vec<CertificateStatus>,
 }
 
 pub struct PeerSample {
@@ -109,6 +113,7 @@ impl RaftNode {
                 .map_or(Duration::ZERO, EchoHistory::get_round_trip)
                 .max(peer.round_trip)
         });
+        let reached_peers = peers.values().filter(|peer| peer.is_current());
         PeerHealth {
             zone: self.zone.clone(),
             is_admitted: self.member.get().is_some(),
@@ -118,7 +123,28 @@ impl RaftNode {
             unreachable_addresses,
             machine_id: self.get_machine_id(),
             process_id: self.process_id,
+            reached_process_ids: Some(reached_peers.map(|peer| peer.health.process_id).collect()),
+            certificates: describe_certificates(&self.pool.network),
         }
+    }
+
+    /// A running peer whose calls do not arrive at this process, as while its name server has the
+    /// address of the previous one. The loss of the third member would then leave no leader.
+    pub(super) fn find_unreaching_peer(&self) -> Option<String> {
+        let peers = self.peers.lock();
+        let is_unreaching = |health: &PeerHealth| {
+            health.unreachable_addresses.contains(&self.address)
+                || (health.reached_process_ids.as_ref())
+                    .is_some_and(|ids| !ids.contains(&self.process_id))
+        };
+        let mut running_peers = peers.iter().filter(|(_, peer)| peer.is_up()).peekable();
+        // Until the first sample, nothing shows that any peer reaches this process.
+        if running_peers.peek().is_none() {
+            return self.get_peer_addresses().into_iter().next();
+        }
+        running_peers
+            .find(|(_, peer)| is_unreaching(&peer.health))
+            .map(|(address, _)| address.clone())
     }
 
     /// Returns once another admitted controller answers at this one's advertised address. As the
@@ -154,7 +180,13 @@ impl RaftNode {
                 .get(&compute_member_id(&address))
                 .map_or(0, LogIdOptionExt::next_index);
             let state = if is_up { NodeState::Up } else { NodeState::Down };
+            let certificates = match peers.get(&address) {
+                _ if address == self.address => describe_certificates(&self.pool.network),
+                Some(peer) if peer.is_current() => peer.health.certificates.clone(),
+                _ => Vec::new(),
+            };
             ControllerStatus {
+                certificates,
                 address,
                 zone,
                 state,

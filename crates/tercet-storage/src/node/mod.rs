@@ -218,6 +218,17 @@ impl<F: FileSystem> StorageNode<F> {
         !self.marks.is_disk_current() && self.status.lock().replica.unverified_slot_count > 0
     }
 
+    /// Whether [`Self::trust_disk`] may be called in this run.
+    pub fn accepts_trust(&self) -> bool {
+        !self.marks.is_trust_refused
+    }
+
+    /// Has the effect of [`NodeOptions::trusts_disk`] from now on.
+    pub fn trust_disk(&self) {
+        self.marks.confirm_disk();
+        self.lock_replica().confirm_disk();
+    }
+
     pub fn is_disk_stalled(&self, now: Time) -> bool {
         self.batch_timer.is_stalled(now)
     }
@@ -289,6 +300,8 @@ impl<F: FileSystem> StorageNode<F> {
             proven_slot_count: status.replica.proven_slot_count,
             has_blocked_io: false,
             is_disk_unconfirmed,
+            boot_id: None,
+            certificates: Vec::new(),
         }
     }
 }

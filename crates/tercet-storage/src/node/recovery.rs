@@ -162,6 +162,7 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
     /// in place of an absent one, whose records it lacks.
     pub fn require_all_replicas(&mut self) {
         self.marks.clear_mark();
+        self.marks.is_trust_refused = true;
     }
 
     /// `incarnation` is random for each call.
@@ -213,7 +214,7 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
         if !self.marks.is_disk_current() {
             tracing::info!(
                 "no mark in memory shows that the disk is current; a slot without a running owner \
-                 needs all three replicas, or --trust-disk"
+                 needs all three replicas, or `tercet trust-disks`"
             );
         }
         let witness_position = self.writer.get_witness_log().get_position();

@@ -30,6 +30,8 @@ pub(super) struct MarkRecorder {
     pub has_matching_mark: bool,
     /// Until this is set nothing is stored, or a second restart would hide a rollback.
     is_disk_current: AtomicBool,
+    /// The disk can lack records although it is current, so an operator's statement does not count.
+    pub is_trust_refused: bool,
 }
 
 impl MarkRecorder {
@@ -45,7 +47,8 @@ impl MarkRecorder {
                 && stored.disk.wal_position <= recovered.disk.wal_position
                 && stored.witness_position <= recovered.witness_position
         });
-        Self { store, disk_uuid, has_matching_mark, is_disk_current: has_matching_mark.into() }
+        let is_disk_current = has_matching_mark.into();
+        Self { store, disk_uuid, has_matching_mark, is_disk_current, is_trust_refused: false }
     }
 
     pub fn is_disk_current(&self) -> bool {

@@ -80,8 +80,12 @@ pub(super) async fn send_reports(server: Arc<Server>) {
     let mut is_requested = false;
     loop {
         let now = read_clock();
-        let has_blocked_io = server.disk.has_blocked_io();
-        let report = StorageReport { has_blocked_io, ..server.node.build_report(now) };
+        let report = StorageReport {
+            has_blocked_io: server.disk.has_blocked_io(),
+            boot_id: server.boot_id,
+            certificates: server.controller.describe_certificates(),
+            ..server.node.build_report(now)
+        };
         server.contacts.lock().record_healthy_processes(&report.healthy, now);
         if report.expired != previous.expired {
             tracing::info!(expired = ?report.expired, "the set of expired compute nodes changed");

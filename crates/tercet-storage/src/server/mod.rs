@@ -43,7 +43,7 @@ use tercet_log::replica::{ConnectionId, ProtocolError};
 use tercet_log::{Incarnation, NodeId, Slot, Time};
 use tercet_net::data_directory::prepare_data_directory;
 use tercet_net::threads::spawn_runtime;
-use tercet_net::{Listener, Network, Service, clock};
+use tercet_net::{Listener, Network, Service, clock, disk_trust};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
@@ -60,6 +60,8 @@ const REGISTRATION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 struct Server {
     config: StorageConfig,
     node: StorageNode<LocalFileSystem>,
+    /// See [`disk_trust`].
+    boot_id: Option<u64>,
     network: Network,
     controller: ControllerClient,
     metrics: Arc<Metrics>,
@@ -137,6 +139,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     let (fetch_jobs, fetch_job_receiver) = mpsc::unbounded_channel();
     let disk = Arc::new(Disk::new(&config));
     let server = Arc::new(Server {
+        boot_id: node.accepts_trust().then(rand::random),
         node,
         network,
         controller,
@@ -244,6 +247,13 @@ async fn accept_connections(server: Arc<Server>, mut listener: Listener) {
                 }
                 Service::StorageControl => control::serve_connection(&server, connection).await,
                 Service::DigestRelay => peer_reader::accept_relay(&server, connection).await,
+                Service::DiskTrust => {
+                    let (boot_id, node) = (server.boot_id, &server.node);
+                    let (is_waiting, trust) = (node.is_disk_unconfirmed(), || node.trust_disk());
+                    disk_trust::serve_connection(connection, boot_id, is_waiting, trust)
+                        .await
+                        .map_err(Into::into)
+                }
                 _ => Err(anyhow::anyhow!("a storage node does not provide this service")),
             };
             match result {

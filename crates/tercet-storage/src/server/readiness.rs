@@ -47,7 +47,7 @@ pub(super) fn check_readiness(server: &Server) -> Result<(), String> {
     } else if server.node.is_disk_unconfirmed() {
         Err(format!(
             "{own_count} slots are catching up; after a reboot, a slot without a running owner \
-             needs all three zones, or --trust-disk"
+             needs all three zones, or `tercet trust-disks`"
         ))
     } else if own_count > 0 {
         Err(format!("{own_count} slots are catching up"))

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use tercet_net::{Preamble, Service};
 use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, wait_until};
 
-use crate::support::{read_status, wait_until_healthy};
+use crate::support::{find_controllers, read_status, wait_until_healthy};
 
 const MTU: usize = 1500;
 /// Makes the transfer of a large topology take longer than a handshake.
@@ -146,6 +146,19 @@ fn replaces_leader_that_cannot_replicate_an_entry() {
     let _connection = send_large_library(&cluster);
     thread::sleep(Duration::from_millis(500));
     assert_restarted_node_serves(&mut cluster);
+}
+
+#[test]
+fn controller_is_not_ready_while_a_peer_does_not_reach_it() {
+    let fault = Fault::default();
+    let cluster = start_cluster(&fault);
+    let [_, follower, other_follower] = find_controllers(&cluster).map(|node| cluster.node(node));
+    let is_ready = || follower.fetch_path("/ready").contains("200 OK");
+    wait_until("the follower is ready", DEFAULT_TIMEOUT, is_ready);
+    let link = [other_follower, follower].map(|node| node.address.clone());
+    _ = fault.selector.set(Box::new(move |caller, address| link == [&caller.address, address]));
+    let expected = format!("{} does not reach this one", other_follower.address);
+    wait_until(&expected, DEFAULT_TIMEOUT, || follower.fetch_path("/ready").contains(&expected));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod capacity;
 mod cluster_identity;
 mod cold_moves;
+mod disk_trust;
 mod large_packets;
 mod late_requests;
 mod misconfiguration;

@@ -63,6 +63,41 @@ fn describes_zone_loss() {
 }
 
 #[test]
+fn crashed_compute_node_is_no_problem_once_it_is_replaced() {
+    let mut cluster = Cluster::start();
+    let crashed = cluster.find_nodes(Role::Compute)[0];
+    let address = cluster.node(crashed).address.clone();
+    cluster.kill(crashed);
+    let expected = [format!("Compute nodes down: {address}.")];
+    wait_for_status(&cluster, "only the node is missing", |status| {
+        status.is_stable && status.problems == expected
+    });
+    cluster.add_node(Role::Compute, "a");
+    let status = wait_until_healthy(&cluster);
+    let node = status.compute_nodes.iter().find(|node| node.address == address).unwrap();
+    assert_eq!((status.condition.as_str(), node.state.as_str()), ("healthy", "replaced"));
+}
+
+#[test]
+fn restart_check_fails_while_a_controller_or_storage_node_is_down() {
+    let mut cluster = Cluster::start();
+    let wait_for_check = |cluster: &Cluster, expected_code, expected_text| {
+        wait_until(expected_text, DEFAULT_TIMEOUT, || {
+            let output = cluster.build_command(&["check-restart"]).output().unwrap();
+            let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            output.status.code() == Some(expected_code) && text.contains(expected_text)
+        });
+    };
+    for (role, problem) in [(Role::Controller, "Controllers down"), (Role::Storage, "nodes down")] {
+        let node = cluster.find_nodes(role)[0];
+        cluster.kill(node);
+        wait_for_check(&cluster, 1, problem);
+        cluster.restart(node);
+        wait_for_check(&cluster, 0, "One node can be restarted.");
+    }
+}
+
+#[test]
 fn reports_commit_latency_under_load() {
     let cluster = Cluster::start();
     let workload = CounterWorkload::start(&cluster);
@@ -172,6 +207,18 @@ fn renders_status_page_in_browser() {
         &wait_for_page("unknown"),
         &["Cannot get the status: the controllers have no leader."],
     );
+}
+
+#[test]
+#[ignore = "needs chromium on PATH"]
+fn status_page_does_not_count_a_drained_node_as_up() {
+    let cluster = Cluster::start();
+    cluster.terminate(cluster.find_nodes(Role::Compute)[0]);
+    let page = wait_for_value("the page shows the node", DEFAULT_TIMEOUT, || {
+        let page = render_status_page(&cluster, cluster.find_nodes(Role::Controller)[0]);
+        Some(page).filter(|page| page.contains(">drained<"))
+    });
+    assert_contains(&page, &["<h3>Zone a</h3><p>Up: 0/0 compute, 1/1 storage"]);
 }
 
 #[test]

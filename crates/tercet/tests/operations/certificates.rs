@@ -84,6 +84,40 @@ fn client_certificate_is_replaced_only_by_a_usable_one() {
 }
 
 #[test]
+fn status_and_metrics_report_the_expiry_until_the_renewal() {
+    let directory = tempfile::tempdir().unwrap();
+    let (credentials, now) = (directory.path().join("credentials"), SystemTime::now());
+    tercet_net::create_credentials(&credentials).unwrap();
+    let expiry_time = now + 2 * DAY;
+    write_certificate(&credentials, expiry_time);
+    fs::copy(credentials.join("node.pem"), credentials.join("ca.pem")).unwrap();
+    let builder = Cluster::builder().compute_nodes(1);
+    let mut cluster = builder.env("TERCET_CREDENTIALS", credentials.display()).start();
+    write_certificate(cluster.directory(), now - DAY);
+    enable_client_tls(&mut cluster);
+    let wait_for_texts = |expected: &[&str]| {
+        wait_until(&expected.join(" | "), DEFAULT_TIMEOUT, || {
+            let pages = cluster.nodes().iter().map(|node| node.fetch_path("/metrics"));
+            let text = String::from_iter(pages.chain([cluster.run_command(&["status"])]));
+            expected.iter().all(|part| text.contains(part))
+        });
+    };
+    let expiry_seconds = expiry_time.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_secs();
+    wait_for_texts(&[
+        "is degraded",
+        &format!("client certificate has expired: {}.", cluster.get_addresses(Role::Compute)[0]),
+        "Nodes whose node certificate expires soon: ",
+        &format!("a node certificate is {}.", humantime::format_rfc3339_seconds(expiry_time)),
+        &format!("certificate_expiry_timestamp_seconds{{kind=\"node\"}} {expiry_seconds}\n"),
+        "tercet_controller_certificates{kind=\"node\",state=\"expiring\"} 7\n",
+        "tercet_controller_certificates{kind=\"client\",state=\"expired\"} 1\n",
+    ]);
+
+    write_certificate(cluster.directory(), now + 80 * DAY);
+    wait_for_texts(&["tercet_controller_certificates{kind=\"client\",state=\"valid\"} 1\n"]);
+}
+
+#[test]
 fn authority_of_the_nodes_is_replaced_without_a_restart() {
     let directory = tempfile::tempdir().unwrap();
     let [current, old, new] = ["current", "old", "new"].map(|name| directory.path().join(name));

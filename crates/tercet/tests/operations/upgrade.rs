@@ -132,7 +132,14 @@ fn rolling_upgrade_and_rollback_give_clients_no_error() {
         run_command(&cluster, next, &["status"]).unwrap().contains(&expected)
     });
     assert_eq!(read_announced_pids(&cluster, next), [].into());
+    let wait_for_metric = |cluster: &Cluster, line| {
+        wait_until(line, DEFAULT_TIMEOUT, || {
+            cluster.nodes().iter().any(|node| node.fetch_path("/metrics").contains(line))
+        });
+    };
+    wait_for_metric(&cluster, "\ntercet_controller_upgrade_pending 1");
     assert_contains(&finalize(&cluster).unwrap(), &format!("is now {NEXT_VERSION}"));
+    wait_for_metric(&cluster, "\ntercet_controller_upgrade_pending 0");
     wait_until("every node sends the new command", DEFAULT_TIMEOUT, || {
         let pids = &collect_pids(&cluster, Role::Compute) | &collect_pids(&cluster, Role::Storage);
         read_announced_pids(&cluster, next).is_superset(&pids)

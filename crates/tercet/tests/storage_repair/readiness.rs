@@ -47,7 +47,8 @@ fn status_and_readiness_explain_the_wait_after_a_reboot() {
     fs::remove_file(mark_path).unwrap();
     [a, owner].into_iter().for_each(|node| cluster.restart(node));
     wait_until("/ready names the reboot", DEFAULT_TIMEOUT, || {
-        send_http_request(&cluster, a, "/ready").is_ok_and(|text| text.contains("--trust-disk"))
+        send_http_request(&cluster, a, "/ready")
+            .is_ok_and(|text| text.contains("tercet trust-disks"))
     });
     let expected = format!("wait for both other zones: {}.", cluster.node(a).address);
     wait_until("the status names the reboot", DEFAULT_TIMEOUT, || {
