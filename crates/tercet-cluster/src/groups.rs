@@ -16,7 +16,14 @@ pub(crate) struct Group {
     is_second: bool,
 }
 
+/// From this version on, owners publish lists of their hot keys, and other nodes load those keys.
+const HOT_KEYS_VERSION: tercet_wire::ClusterVersion = tercet_wire::ClusterVersion(6);
+
 impl Topology {
+    pub fn has_hot_key_lists(&self) -> bool {
+        self.get_cluster_version() >= HOT_KEYS_VERSION
+    }
+
     /// In ascending order, the node that keeps each range's large keys resident, and gets the range
     /// if its assigned owner fails. That is the preferred node while it is running and not the
     /// owner, and otherwise a node in another zone than the owner's. Ranges without one are omitted.

@@ -25,8 +25,9 @@ pub use hasher::{KeyHasher, hash_member};
 pub use page_pool::{get_slab_bytes, register_serving_thread};
 pub use slab::get_fragmented_bytes;
 pub use table::{
-    CURSOR_BITS, DefragmentationCursor, FINGERPRINT_BITS, FetchTicket, Garbage, KeyBuilder,
+    CURSOR_BITS, DefragmentationCursor, FINGERPRINT_BITS, FetchTicket, Garbage, KeyBuilder, KeyUse,
     LoadedKey, LoadedSegment, MissingNames, Residency, ScanTicket, SegmentBuilder, SlotTable,
+    get_hash_prefix,
 };
 pub use transaction::{
     AccessError, ExpiryUpdate, HashWriter, KeyEvent, KeyMetadata, ListWriter, SetWriter,

@@ -28,6 +28,7 @@ pub(crate) struct Barrier {
 pub(crate) enum Contents {
     Segments(Vec<LoadedSegment>),
     Key(Bytes, LoadedKey),
+    HotKeys(Vec<(Vec<u8>, LoadedKey)>),
 }
 
 pub(crate) struct Snapshot {
@@ -60,8 +61,8 @@ struct State {
     exact_lsn: Lsn,
     /// The table knows only single keys, and ignores the effects of all others.
     is_sparse: bool,
-    /// The keys that were installed one by one, and so are followed even while they are absent.
-    single_keys: BTreeSet<Vec<u8>>,
+    /// These are followed even while they are absent or cold.
+    large_keys: BTreeSet<Vec<u8>>,
 }
 
 pub(crate) struct Follower {
@@ -84,7 +85,7 @@ impl Follower {
             snapshots: Vec::new(),
             exact_lsn: 0,
             is_sparse,
-            single_keys: BTreeSet::new(),
+            large_keys: BTreeSet::new(),
         };
         let inbox = Inbox { position, records: VecDeque::new(), barriers: Vec::new() };
         Self { inbox: inbox.into(), state: Some(state).into(), record_memory, table_memory }
@@ -109,9 +110,20 @@ impl Follower {
         !self.inbox.lock().records.is_empty()
     }
 
+    pub fn inspect_table<R>(&self, inspect: impl FnOnce(&SlotTable) -> R) -> Option<R> {
+        Some(inspect(&self.state.lock().as_ref()?.table))
+    }
+
+    /// Keeps `key` from being dropped when it cools.
+    pub fn add_large_key(&self, key: &[u8]) {
+        if let Some(state) = &mut *self.state.lock() {
+            state.large_keys.insert(key.to_vec());
+        }
+    }
+
     /// Sets a barrier for a read, and lets `inspect` say what the table lacks.
     pub fn begin_read<R>(&self, inspect: impl FnOnce(&SlotTable) -> R) -> Option<(Barrier, R)> {
-        let result = inspect(&self.state.lock().as_ref()?.table);
+        let result = self.inspect_table(inspect)?;
         let mut inbox = self.inbox.lock();
         let (min_lsn, token) = (inbox.position.lsn, Arc::new(()));
         inbox.barriers.push((min_lsn, Arc::downgrade(&token)));
@@ -150,13 +162,30 @@ impl Follower {
         })
     }
 
-    /// Forgets all keys but `keys`.
-    pub fn retain_keys(&self, keys: &[Bytes]) -> Result<(), Diverged> {
+    /// Forgets the keys of a sparse table that are neither large nor have one of the sorted
+    /// `hot_prefixes`. Their effects are skipped from now on, so only a new snapshot brings one back.
+    pub fn drop_cold_keys(&self, hot_prefixes: &[u32]) -> Result<(), Diverged> {
+        self.update_state(|State { table, is_sparse, large_keys, .. }| {
+            if *is_sparse {
+                let keys =
+                    table.select_known_keys(|prefix| hot_prefixes.binary_search(&prefix).is_err());
+                let cold_keys = keys.iter().filter(|&key| !large_keys.contains(key));
+                cold_keys.for_each(|key| table.unload_key(key));
+            }
+        })
+    }
+
+    /// Makes the table sparse, with only `large_keys` and the keys of the sorted `hot_prefixes`.
+    pub fn retain_keys(&self, large_keys: &[Bytes], hot_prefixes: &[u32]) -> Result<(), Diverged> {
         let mut old_table = None;
         self.update_state(|state| {
             let old_table = old_table.insert(state.reset_table());
-            state.single_keys.clear();
-            for key in keys {
+            state.large_keys = large_keys.iter().map(|key| key.to_vec()).collect();
+            let mut keys = state.large_keys.clone();
+            keys.extend(
+                old_table.select_known_keys(|prefix| hot_prefixes.binary_search(&prefix).is_ok()),
+            );
+            for key in &keys {
                 if let Some(loaded) = old_table.take_key(key) {
                     state.install_key(key, loaded);
                 } else if old_table.get_residency(key) == Residency::Resident
@@ -222,7 +251,13 @@ impl State {
     fn install_snapshot(&mut self, snapshot: Snapshot) {
         self.exact_lsn = self.exact_lsn.max(snapshot.max_lsn);
         match snapshot.contents {
-            Contents::Key(key, loaded) => self.install_key(&key, loaded),
+            Contents::Key(key, loaded) => {
+                self.large_keys.insert(key.to_vec());
+                self.install_key(&key, loaded);
+            }
+            Contents::HotKeys(keys) => {
+                keys.into_iter().for_each(|(key, loaded)| self.install_key(&key, loaded));
+            }
             Contents::Segments(segments) => {
                 self.is_sparse = false;
                 let ticket = self.table.begin_scan(0..=u64::MAX);
@@ -234,7 +269,6 @@ impl State {
     }
 
     fn install_key(&mut self, key: &[u8], loaded: LoadedKey) {
-        self.single_keys.insert(key.to_vec());
         if let Some(ticket) = crate::load::acquire_ticket(&mut self.table, key) {
             self.table.install_key(&ticket, loaded);
         }
@@ -246,7 +280,7 @@ impl State {
             let effect = effect?;
             if self.is_sparse && effect.class() == EffectClass::Clear {
                 self.reset_table();
-                for key in std::mem::take(&mut self.single_keys) {
+                for key in self.large_keys.clone() {
                     self.install_key(&key, LoadedKey::ABSENT);
                 }
             } else if !self.is_sparse || self.table.get_residency(effect.key) != Residency::Missing
@@ -294,6 +328,10 @@ mod tests {
             table.begin(0, &mut effects).write_list(key).unwrap().push(End::Back, &[element]);
         }
         LoadedKey::from_effects(&effects).unwrap()
+    }
+
+    fn get_prefix(key: &[u8]) -> u32 {
+        tercet_data::get_hash_prefix(KeyHasher::new(1).hash_key(key))
     }
 
     fn create_follower() -> Follower {
@@ -344,13 +382,21 @@ mod tests {
                         let (index, barrier) = reads.remove(random.random_range(0..reads.len()));
                         let lsn = random.random_range(barrier.min_lsn..=LAST_LSN);
                         let loaded = build_key(KEYS[index], &states[lsn as usize][index]);
-                        let contents = Contents::Key(KEYS[index].into(), loaded);
+                        let contents = match random.random() {
+                            true => Contents::Key(KEYS[index].into(), loaded),
+                            false => Contents::HotKeys(vec![(KEYS[index].to_vec(), loaded)]),
+                        };
                         let (min_lsn, max_lsn, size_bytes) = (lsn, lsn, 1);
                         let snapshot = Snapshot { contents, min_lsn, max_lsn, size_bytes };
                         follower.add_snapshot(snapshot).unwrap();
                     }
                     3 if random.random_ratio(1, 10) => {
-                        follower.retain_keys(&[KEYS[index].into()]).unwrap();
+                        follower
+                            .retain_keys(&[KEYS[index].into()], &[get_prefix(KEYS[0])])
+                            .unwrap();
+                    }
+                    3 if random.random_ratio(1, 4) => {
+                        follower.drop_cold_keys(&[get_prefix(KEYS[index])]).unwrap();
                     }
                     4 | 5 => follower.apply_records().unwrap(),
                     // Includes gaps and repetitions.
@@ -384,10 +430,46 @@ mod tests {
         owner.begin(0, &mut push).write_list(KEYS[0]).unwrap().push(End::Back, &[2]);
         follower.add_records([make_record(1, 1, &clear)]).unwrap();
         follower.apply_records().unwrap();
-        follower.retain_keys(&[KEYS[0].into()]).unwrap();
+        follower.retain_keys(&[KEYS[0].into()], &[]).unwrap();
         follower.add_records([make_record(1, 2, &push)]).unwrap();
         let mut table = follower.take_table(make_position(2)).unwrap().unwrap();
         assert_eq!(read_list(&mut table, KEYS[0]), Some(vec![2]));
+    }
+
+    #[test]
+    fn key_that_cools_is_unknown_until_it_is_read_again() {
+        let [kept_key, cooled_key, deleted_key] = KEYS;
+        let (mut owner, follower) = (SlotTable::new(KeyHasher::new(1)), create_follower());
+        let mut write_record = |lsn, deleted_key: Option<&[u8]>| {
+            let mut effects = Vec::new();
+            let mut transaction = owner.begin(0, &mut effects);
+            for key in KEYS {
+                transaction.write_list(key).unwrap().push(End::Back, &[lsn as u8]);
+            }
+            deleted_key.inspect(|key| _ = transaction.delete(key));
+            drop(transaction);
+            follower.add_records([make_record(1, lsn, &effects)]).unwrap();
+            follower.apply_records().unwrap();
+        };
+        let add_keys = |lsn, keys: &[&[u8]], elements: &[u8]| {
+            let keys = keys.iter().map(|key| (key.to_vec(), build_key(key, elements)));
+            let contents = Contents::HotKeys(keys.collect());
+            follower.add_snapshot(Snapshot { contents, min_lsn: lsn, max_lsn: lsn, size_bytes: 1 })
+        };
+        add_keys(0, &KEYS, &[]).unwrap();
+        write_record(1, Some(deleted_key));
+        follower.drop_cold_keys(&[get_prefix(kept_key)]).unwrap();
+        write_record(2, None);
+        // This snapshot predates the last record.
+        add_keys(1, &[cooled_key], &[1]).unwrap();
+        let is_missing =
+            |table: &SlotTable| KEYS.map(|key| table.is_prefix_missing(get_prefix(key)));
+        assert_eq!(follower.inspect_table(is_missing), Some([false, true, true]));
+        add_keys(2, &[cooled_key], &[1, 2]).unwrap();
+        write_record(3, None);
+        let mut table = follower.take_table(make_position(3)).unwrap().unwrap();
+        let expected = [Some(vec![1, 2, 3]), Some(vec![1, 2, 3]), None];
+        assert_eq!(KEYS.map(|key| read_list(&mut table, key)), expected);
     }
 
     #[test]

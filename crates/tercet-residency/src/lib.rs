@@ -5,6 +5,9 @@
 //! or an empty one, and fetches the rest on demand. A key that is not resident has no uncommitted
 //! write, so any replica that has reached the commit LSN has its current value.
 //!
+//! An owner publishes lists of its *hot* keys through storage. Successors, the targets of handoffs
+//! and claimants load those keys first. The lists only select keys, so no answer depends on them.
+//!
 //! Nothing here performs I/O or reads a clock, so the compute node and the simulator run the same
 //! code. A driver feeds a [`Lifecycle`], executes its [`Actions`], and runs each [`Load`] on a
 //! [`Host`].
@@ -13,6 +16,7 @@
 
 mod fetcher;
 mod follower;
+mod hot_set;
 mod lifecycle;
 mod load;
 mod memory;

@@ -4,7 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-/// Successors may use this fraction of the limit, however full the node is.
+/// The hot keys of a node take at most this percentage of its limit.
+const MAX_HOT_SET_PERCENT: u64 = 45;
+/// Followed keys take at most this percentage, so that the hot keys of an equal node fit.
+const MAX_FOLLOWED_PERCENT: u64 = 50;
+/// The large keys of successors may use this fraction of the limit, however full the node is.
 const SUCCESSOR_BUDGET_DIVISOR: u64 = 10;
 /// The demanded keys that are built at once may take this fraction of the limit, in addition to it.
 const DEMAND_BUDGET_DIVISOR: u64 = 4;
@@ -38,7 +42,7 @@ impl MemoryStatus {
         // Eviction makes room for a followed key, but must leave some for the owned slots.
         is_free
             || is_followed
-                && self.followed_bytes + loading_bytes <= self.get_successor_budget()
+                && self.followed_bytes + loading_bytes <= self.get_followed_budget(0)
                 && key_bytes <= self.limit_bytes / 2
     }
 
@@ -46,7 +50,18 @@ impl MemoryStatus {
         self.limit_bytes / DEMAND_BUDGET_DIVISOR
     }
 
-    pub(crate) fn get_successor_budget(&self) -> u64 {
+    pub(crate) fn get_max_hot_set_bytes(&self) -> u64 {
+        self.limit_bytes / 100 * MAX_HOT_SET_PERCENT
+    }
+
+    /// Followed keys displace the node's own keys, except for `active_bytes` of those.
+    pub(crate) fn get_followed_budget(&self, active_bytes: u64) -> u64 {
+        // Eviction is not exact, so the active keys need more room than their size.
+        let remaining_bytes = self.limit_bytes.saturating_sub(active_bytes + active_bytes / 8);
+        remaining_bytes.min(self.limit_bytes / 100 * MAX_FOLLOWED_PERCENT)
+    }
+
+    pub(crate) fn get_large_key_budget(&self) -> u64 {
         self.limit_bytes / SUCCESSOR_BUDGET_DIVISOR
     }
 }

@@ -119,6 +119,20 @@ const MUTATIONS: &[Mutation] = &[
         original: "|_| !accepts_data_loss",
         replacement: "|_| false",
     },
+    Mutation {
+        name: "LSN of a followed key's snapshot",
+        scenario: None,
+        path: "tercet-residency/src/load/hot_keys.rs",
+        original: "min_lsn: lsn, max_lsn: lsn",
+        replacement: "min_lsn: read.target.min_lsn, max_lsn: read.target.min_lsn",
+    },
+    Mutation {
+        name: "removal of a cooled key's tombstone",
+        scenario: None,
+        path: "tercet-data/src/table/recency.rs",
+        original: "self.update_tombstone(key_hash, key, true);",
+        replacement: "self.update_tombstone(key_hash, key, false);",
+    },
 ];
 
 /// Makes a compute node believe in its lease forever, and learn of a fence only by appending.

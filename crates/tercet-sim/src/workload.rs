@@ -20,9 +20,14 @@ pub fn create_table() -> SlotTable {
 }
 
 /// Executes a random transaction, and returns its effects.
-pub fn execute_write(table: &mut SlotTable, kind: RecordKind, random: &mut ChaCha8Rng) -> Vec<u8> {
+pub fn execute_write(
+    table: &mut SlotTable,
+    kind: RecordKind,
+    now_ms: u64,
+    random: &mut ChaCha8Rng,
+) -> Vec<u8> {
     let (mut effects, residencies) = (Vec::new(), KEYS.map(|key| table.get_residency(key)));
-    let mut transaction = table.begin(0, &mut effects);
+    let mut transaction = table.begin(now_ms, &mut effects);
     for _ in 0..random.random_range(1..=2) {
         let index = random.random_range(0..KEYS.len());
         let key = KEYS[index];

@@ -20,6 +20,8 @@ pub(super) struct Metrics {
     pub cold_large_keys: Gauge,
     pub excess_large_keys: Gauge,
     pub followed_bytes: Gauge,
+    pub followed_hot_keys: Gauge,
+    pub missing_hot_keys: Gauge,
 }
 
 impl Metrics {
@@ -37,7 +39,14 @@ impl Metrics {
             registry.register(name, help, counter.clone());
             counter
         });
-        let [loading_slots, cold_large_keys, excess_large_keys, followed_bytes] = [
+        let [
+            loading_slots,
+            cold_large_keys,
+            excess_large_keys,
+            followed_bytes,
+            followed_hot_keys,
+            missing_hot_keys,
+        ] = [
             ("loading_slots", "Served slots that are still loading"),
             (
                 "cold_large_keys",
@@ -48,6 +57,8 @@ impl Metrics {
                 "Those of the cold large keys that exceed the successor's budget",
             ),
             ("followed_bytes", "Memory that holds slots of other nodes"),
+            ("followed_hot_keys", "Hot keys of other nodes' slots that this node should hold"),
+            ("missing_hot_keys", "Hot keys of followed or claimed slots that are not loaded yet"),
         ]
         .map(|(name, help)| {
             let gauge = Gauge::default();
@@ -64,6 +75,8 @@ impl Metrics {
             cold_large_keys,
             excess_large_keys,
             followed_bytes,
+            followed_hot_keys,
+            missing_hot_keys,
         }
     }
 

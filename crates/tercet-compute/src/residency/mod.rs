@@ -32,7 +32,7 @@ use tercet_log::{NodeId, SLOT_COUNT, Slot, SlotRange};
 use tercet_net::Network;
 use tercet_net::threads::spawn_runtime;
 use tercet_residency::{
-    Host, LatencySample, Load, LoadStatus, MemoryStatus, Outcome, Pacer, SchedulerConfig,
+    Host, LatencySample, Load, LoadStatus, MemoryStatus, Outcome, Pacer, Priority, SchedulerConfig,
     StreamRequest,
 };
 use tokio::runtime::{Builder, Handle};
@@ -58,6 +58,7 @@ use crate::slot_store::SlotStore;
 /// A larger key is not fetched whole, but loaded in the background.
 pub(crate) const LARGE_KEY_BYTES: u64 = 1 << 20;
 const BYTES_PER_SCAN: u64 = 32 << 20;
+const LISTING_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_DEFAULT_THREAD_COUNT: usize = 4;
 /// Two per replica, so that the link stays busy while a stream connects or waits for the disk.
 const MIN_STREAM_COUNT: usize = 6;
@@ -145,6 +146,8 @@ impl ResidencyManager {
             scheduler_config: SchedulerConfig {
                 stream_count: thread_count.max(MIN_STREAM_COUNT),
                 bytes_per_scan: BYTES_PER_SCAN,
+                listing_interval: LISTING_INTERVAL,
+                hot_set_percent: 0,
                 followed_bytes: memory.followed_bytes.clone(),
             },
             memory,
@@ -240,6 +243,8 @@ impl ResidencyManager {
         let excess_count = status.excess_large_key_count;
         self.metrics.excess_large_keys.set(excess_count.into());
         self.metrics.cold_large_keys.set((status.cold_large_key_count + excess_count).into());
+        self.metrics.followed_hot_keys.set(status.followed_hot_key_count as i64);
+        self.metrics.missing_hot_keys.set(status.missing_hot_key_count as i64);
         self.metrics.followed_bytes.set(self.get_memory_status().followed_bytes as i64);
     }
 
@@ -258,6 +263,8 @@ impl ResidencyManager {
             cold_large_key_count: (self.metrics.cold_large_keys.get() as u32)
                 .saturating_sub(excess_large_key_count),
             excess_large_key_count,
+            followed_hot_key_count: self.metrics.followed_hot_keys.get() as u64,
+            missing_hot_key_count: self.metrics.missing_hot_keys.get() as u64,
         }
     }
 
@@ -293,6 +300,14 @@ impl Host for ResidencyManager {
 
     fn get_read_target(&self, slot: Slot) -> Option<ReadTarget> {
         self.logs[usize::from(slot)].read().as_deref().map(make_read_target)
+    }
+
+    async fn acquire_key_reads(&self, priority: Priority) -> usize {
+        self.reader.acquire_key_reads(priority).await
+    }
+
+    fn read_access_time_ms(&self, slot: Slot) -> u64 {
+        self.read_expiry_time_ms(slot)
     }
 
     fn get_memory_status(&self) -> MemoryStatus {

@@ -221,6 +221,11 @@ impl LoadedSegment {
         entries.filter_map(move |(_, entry)| Some((entry.key(), get_live_type(entry, now_ms)?)))
     }
 
+    /// The keys with their values, without [`Self::iter_large_keys`].
+    pub fn into_keys(self) -> impl Iterator<Item = (Vec<u8>, LoadedKey)> {
+        self.entries.into_iter().map(|(_, entry)| (entry.key().to_vec(), LoadedKey(Some(entry))))
+    }
+
     /// The keys that the scan omitted for their size.
     pub fn iter_large_keys(&self) -> impl Iterator<Item = &[u8]> {
         self.large_keys.iter().map(|(_, key)| &key[..])

@@ -6,6 +6,7 @@ mod expiry;
 mod fingerprints;
 mod loading;
 pub(crate) mod partial;
+mod recency;
 mod residency;
 mod rollback;
 pub(crate) mod scans;
@@ -15,6 +16,7 @@ pub(crate) mod versions;
 pub use defragmentation::DefragmentationCursor;
 pub use fingerprints::FINGERPRINT_BITS;
 pub use loading::{KeyBuilder, LoadedKey, LoadedSegment, SegmentBuilder};
+pub use recency::{KeyUse, get_hash_prefix};
 pub use residency::{FetchTicket, Residency};
 pub use scans::{CURSOR_BITS, MissingNames, ScanTicket};
 

@@ -133,6 +133,18 @@ impl SlotTable {
         true
     }
 
+    /// Like [`Self::install_segment`] for one key of the scan, but marks no hash range as loaded.
+    pub fn install_scanned_key(&mut self, ticket: &ScanTicket, key: &[u8], loaded: LoadedKey) {
+        let key_hash = self.hasher.hash_key(key);
+        let is_unchanged = self.scans.is_valid(ticket)
+            && ticket.0.contains(&key_hash)
+            && self.find(key_hash, key).is_none();
+        match is_unchanged.then(|| self.begin_fetch(key)).flatten() {
+            Some(ticket) => _ = self.install_key(&ticket, loaded),
+            None => loaded.0.into_iter().for_each(|entry| self.garbage.add_entry(entry)),
+        }
+    }
+
     fn insert_scanned_entry(&mut self, key_hash: u64, entry: Entry) {
         if entry.is_resident() {
             self.revoke_ticket(key_hash, entry.key());

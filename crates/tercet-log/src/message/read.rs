@@ -76,6 +76,27 @@ pub enum ReadOperation {
     /// slot, in order: `Failed`, or an empty `Digests` item, further ones, and `SnapshotEnd` or
     /// `Failed`. `TooOld` means that later records are flushed.
     ReadDigests { positions: Vec<(Slot, LogPosition)>, selection: ReadSelection },
+    /// Replaces the slots' lists, unless they are from a later epoch. The answer has no item.
+    PublishHotKeys { lists: Vec<HotKeyList> },
+    /// Answered from memory, with `HotKeys` for each slot that has a list.
+    ListHotKeys { slots: Vec<Slot> },
+    /// Like `Scan`, with a hash range for each target. A slot may occur several times.
+    ScanRanges { targets: Vec<(ReadTarget, HashRange)>, max_key_bytes: Option<u64> },
+    /// Like `ReadDigests`, for the keys of a `ScanRanges`.
+    ReadRangeDigests { positions: Vec<(Slot, LogPosition, HashRange)>, max_key_bytes: Option<u64> },
+}
+
+/// The keys of a slot that its owner has used recently. It is a hint, and says nothing about
+/// their values or existence.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HotKeyList {
+    pub slot: Slot,
+    /// Of the owner.
+    pub epoch: Epoch,
+    /// The memory that the keys take on the owner.
+    pub memory_bytes: u64,
+    /// The first 28 bits of each key's hash, in ascending order.
+    pub hash_prefixes: Vec<u32>,
 }
 
 /// What a `Scan` or a `Fetch` reads of a slot.
@@ -168,6 +189,7 @@ pub enum ReadItem {
     },
     /// In the order of a scan. The digest of a selected key follows that of its type and deadline.
     Digests(Vec<KeyDigest>),
+    HotKeys(HotKeyList),
 }
 
 /// Why a replica cannot answer a read. None of these means that the data is absent (I9).

@@ -134,6 +134,9 @@ impl Lifecycle {
         select_slots: impl Fn(SlotRange) -> I,
     ) {
         self.scheduler.hasher = KeyHasher::new(topology.hash_seed);
+        if topology.has_hot_key_lists() {
+            self.scheduler.enable_hot_keys();
+        }
         self.reserved_epoch_count = topology.get_reserved_epoch_count();
         let old_placements = mem::replace(&mut self.placements, topology.slots.clone());
         for (range, placement) in topology.slots.find_changes(&old_placements) {

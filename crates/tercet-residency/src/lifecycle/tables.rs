@@ -129,7 +129,7 @@ impl Lifecycle {
         let (state, old_goal) = (self.slots[slot], self.scheduler.get_goal(slot));
         let is_catching_up =
             matches!(state.phase, Phase::Claiming { step: ClaimStep::CatchingUp(_), .. });
-        let has_whole_table = self.scheduler.is_followed(slot) && old_goal != Some(Goal::LargeKeys);
+        let has_whole_table = self.scheduler.is_followed(slot) && old_goal != Some(Goal::Successor);
         let handoff = placement.handoff.filter(|handoff| handoff.target == self.node);
         let goal = match old_goal {
             Some(Goal::CatchUp { .. }) if is_catching_up => return,
@@ -143,7 +143,7 @@ impl Lifecycle {
             {
                 Some(Goal::Retained)
             }
-            _ if state.is_successor => Some(Goal::LargeKeys),
+            _ if state.is_successor => Some(Goal::Successor),
             _ => None,
         };
         match goal {

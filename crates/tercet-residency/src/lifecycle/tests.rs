@@ -35,8 +35,13 @@ fn make_notice(kind: NoticeKind, epoch: u32) -> HandoffNotice {
 }
 
 fn create_lifecycle(node: NodeId) -> Lifecycle {
-    let config =
-        SchedulerConfig { stream_count: 2, bytes_per_scan: 1, followed_bytes: Arc::default() };
+    let config = SchedulerConfig {
+        stream_count: 2,
+        bytes_per_scan: 1,
+        listing_interval: Duration::from_secs(5),
+        hot_set_percent: 100,
+        followed_bytes: Arc::default(),
+    };
     Lifecycle::new(node, Incarnation(1), config)
 }
 
@@ -82,7 +87,7 @@ fn start_serving() -> Lifecycle {
     apply_placement(&mut lifecycle, make_placement((LOCAL, 2), (OTHER, 1)));
     let actions = complete_claim(&mut lifecycle, 2, "install");
     assert_eq!(actions.commands, [ClientCommand::Serving(vec![(SLOT, Epoch(2))])]);
-    assert!(matches!(&actions.loads[..], [load] if matches!(load.work, Work::List)));
+    assert!(matches!(&actions.loads[..], [load] if matches!(load.work, Work::List { .. })));
     lifecycle
 }
 

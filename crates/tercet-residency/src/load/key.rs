@@ -85,8 +85,7 @@ pub async fn read_whole_key(
         (KeyLoad::new(key, 0, Arc::default()), vec![Destination::new(slot, None)]);
     let load = Load::new(Work::Key(key.clone()), destinations, Priority::DemandedKey);
     let load = &Load { attempt, ..load };
-    let mut run = Run { load, host, reports: Vec::new(), next_loads: Vec::new() };
-    Ok(run.read_members(&key.key, None, HashRange::ALL).await?.0.finish())
+    Ok(Run::new(load, host).read_members(&key.key, None, HashRange::ALL).await?.0.finish())
 }
 
 impl<H: Host> Run<'_, H> {
@@ -173,6 +172,7 @@ impl<H: Host> Run<'_, H> {
             };
             return destination.with_owned_table(self.host, acquire).await?.map(Guard::Owned);
         };
+        follower.add_large_key(&key.key);
         let (barrier, residency) = follower.begin_read(|table| table.get_residency(&key.key))?;
         (residency != Residency::Resident).then_some(Guard::Followed(barrier))
     }

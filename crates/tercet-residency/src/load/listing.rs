@@ -1,11 +1,11 @@
-//! Asks for the sizes and large keys of slots, from which the other loads are planned.
+//! Asks for the sizes, large keys and hot keys of slots, from which the other loads are planned.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tercet_log::message::{ReadItem, ReadOperation, ReadTarget};
+use tercet_log::message::{HotKeyList, ReadItem, ReadOperation, ReadTarget};
 use tercet_log::{LogPosition, Slot};
 
 use super::{Destination, Host, ItemStream, Report, Run, Work};
@@ -17,25 +17,37 @@ pub(crate) struct Listing {
     /// Includes the large keys.
     pub estimated_bytes: u64,
     pub large_keys: BTreeMap<Bytes, u64>,
+    /// `None` if the replica has no list.
+    pub hot_keys: Option<HotKeyList>,
 }
 
 impl<H: Host> Run<'_, H> {
-    pub(super) async fn list_slots(&mut self) {
+    pub(super) async fn list_slots(&mut self, has_hot_keys: bool) {
         let destinations = self.load.destinations.iter().filter(|next| !next.is_cancelled());
         let mut remaining = BTreeMap::from_iter(destinations.map(|next| (next.slot, next.clone())));
-        if let Err(error) = self.receive_listings(&mut remaining).await {
+        if let Err(error) = self.receive_listings(&mut remaining, has_hot_keys).await {
             tracing::debug!(%error, "cannot list slots");
         }
-        self.retry_work(Work::List, remaining.into_values());
+        self.retry_work(Work::List { has_hot_keys }, remaining.into_values());
     }
 
     async fn receive_listings(
         &mut self,
         remaining: &mut BTreeMap<Slot, Arc<Destination>>,
+        has_hot_keys: bool,
     ) -> io::Result<()> {
         let create_target = |&slot| ReadTarget { slot, owner_epoch: None, min_lsn: 0 };
         let targets = Vec::from_iter(remaining.keys().map(create_target));
         let Some(&ReadTarget { slot, .. }) = targets.first() else { return Ok(()) };
+        let mut hot_key_lists = BTreeMap::new();
+        if has_hot_keys {
+            let operation =
+                ReadOperation::ListHotKeys { slots: remaining.keys().copied().collect() };
+            let mut stream = self.host.open_stream(self.build_request(slot, operation)).await?;
+            while let Some(ReadItem::HotKeys(list)) = stream.next_item(self.load.priority).await? {
+                hot_key_lists.insert(list.slot, list);
+            }
+        }
         let operation = ReadOperation::ListLargeKeys {
             targets,
             min_key_bytes: self.host.get_large_key_bytes(),
@@ -52,7 +64,8 @@ impl<H: Host> Run<'_, H> {
                 }
                 ReadItem::SnapshotEnd { slot, lsn, history } => {
                     let position = LogPosition { epoch: history.last_epoch(), lsn };
-                    let listing = Listing { position, ..std::mem::take(&mut listing) };
+                    let hot_keys = hot_key_lists.remove(&slot);
+                    let listing = Listing { position, hot_keys, ..std::mem::take(&mut listing) };
                     let destination = remaining.remove(&slot);
                     self.reports.extend(destination.zip(Some(Report::Listed(listing))));
                 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tercet_log::message::{ReadClass, ReadError, ReadItem, ReadOperation};
 use tercet_log::{LogPosition, Record, Slot};
 
-use super::{Destination, Host, ItemStream, Report, Run, StreamRequest, Work};
+use super::{Destination, Host, HotKeySelection, ItemStream, Report, Run, StreamRequest, Work};
 use crate::follower::Follower;
 
 /// Clients wait for a catch-up, so it leaves a silent replica early.
@@ -72,9 +72,9 @@ impl<H: Host> Run<'_, H> {
         self.retry_work(Work::CatchUp(positions), followed.into_values());
     }
 
-    pub(super) fn trim_table(&mut self, keys: &[Bytes]) {
+    pub(super) fn trim_table(&mut self, large_keys: &[Bytes], hot_keys: &HotKeySelection) {
         let destination = &self.load.destinations[0];
-        if get_follower(destination).retain_keys(keys).is_err() {
+        if get_follower(destination).retain_keys(large_keys, hot_keys.get_prefixes()).is_err() {
             self.add_report(destination, Report::Lost);
         }
     }

@@ -1,8 +1,10 @@
 //! Reads from storage that fill tables. A load is one attempt on one replica.
 
+mod hot_keys;
 mod key;
 mod listing;
 mod log;
+mod publishing;
 mod scan;
 
 use std::io;
@@ -13,12 +15,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tercet_data::{FetchTicket, SlotTable};
-use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadTarget};
+use tercet_log::message::{HotKeyList, ReadClass, ReadItem, ReadOperation, ReadTarget};
 use tercet_log::{HashRange, LogPosition, Slot};
 
+pub(crate) use self::hot_keys::HotKeySelection;
 pub use self::key::read_whole_key;
 pub(crate) use self::key::{KeyLoad, KeyResult, MemberRanges};
 pub(crate) use self::listing::Listing;
+pub(crate) use self::publishing::{Sweep, SweepSummary};
 use crate::follower::{Barrier, Follower};
 use crate::{MemoryStatus, Priority};
 
@@ -43,6 +47,12 @@ pub trait Host: Sync {
 
     /// The epoch and commit LSN of an owned slot. It must not wait for the slot's lock.
     fn get_read_target(&self, slot: Slot) -> Option<ReadTarget>;
+
+    /// Waits until the [`crate::Pacer`] grants reads of single keys, and returns their number.
+    fn acquire_key_reads(&self, priority: Priority) -> impl Future<Output = usize> + Send;
+
+    /// The clock by which the commands of `slot` record the use of a key.
+    fn read_access_time_ms(&self, slot: Slot) -> u64;
 
     fn get_memory_status(&self) -> MemoryStatus;
 
@@ -120,8 +130,10 @@ impl Destination {
 pub(crate) type Destinations = Vec<Arc<Destination>>;
 
 pub(crate) enum Work {
-    /// Finds the slots' sizes and large keys.
-    List,
+    /// Finds the slots' sizes and large keys, and their lists of hot keys.
+    List {
+        has_hot_keys: bool,
+    },
     /// Loads all keys of a hash range but the large ones.
     Scan(HashRange),
     /// Loads a large key, or divides it into member ranges.
@@ -133,13 +145,20 @@ pub(crate) enum Work {
     Apply,
     /// Follows up to these positions, one per destination, and returns the tables.
     CatchUp(Vec<LogPosition>),
-    /// Reduces a followed table to these keys.
-    Trim(Vec<Bytes>),
+    /// Reduces a followed table to these large keys and hot keys.
+    Trim(Vec<Bytes>, HotKeySelection),
+    /// Compares the tables with these selections, one per destination.
+    CheckHotKeys(Vec<HotKeySelection>),
+    /// Loads the keys with these hash prefixes, one per destination.
+    HotKeys(Vec<u32>),
+    Sweep(Sweep),
+    /// Sends lists to one replica. It has no destination.
+    Publish(Vec<Arc<HotKeyList>>),
 }
 
 pub struct Load {
     pub(crate) work: Work,
-    /// Their slots share their replicas.
+    /// Their slots share their replicas, if the load reads from storage.
     pub(crate) destinations: Destinations,
     pub(crate) priority: Priority,
     pub(crate) attempt: u32,
@@ -157,6 +176,11 @@ pub(crate) enum Report {
         has_records: bool,
     },
     Applied,
+    MissingHotKeys(Vec<u32>),
+    /// No replica has supplied a hot key.
+    FailedHotKey,
+    /// The new list of an owned slot.
+    Swept(HotKeyList),
     CaughtUp(Box<SlotTable>),
     /// The followed table is of no use, for example because the records that it needs are gone.
     Lost,
@@ -168,6 +192,7 @@ pub struct Outcome {
     pub(crate) reports: Vec<(Arc<Destination>, Report)>,
     /// The work that remains. A retry has a higher `attempt`.
     pub(crate) next_loads: Vec<Load>,
+    pub(crate) sweep_summary: Option<SweepSummary>,
 }
 
 impl Load {
@@ -177,7 +202,7 @@ impl Load {
 
     /// Whether it may keep its thread busy. The others should not wait for a thread behind it.
     pub fn is_bulk(&self) -> bool {
-        !matches!(self.work, Work::List | Work::Follow | Work::CatchUp(_))
+        !matches!(self.work, Work::List { .. } | Work::Follow | Work::CatchUp(_))
     }
 
     pub(crate) fn is_paced(&self) -> bool {
@@ -193,20 +218,24 @@ impl Load {
     }
 
     pub async fn run(self, host: &impl Host) -> Outcome {
-        let mut run = Run { load: &self, host, reports: Vec::new(), next_loads: Vec::new() };
+        let mut run = Run::new(&self, host);
         match &self.work {
+            Work::Sweep(sweep) => run.sweep_tables(sweep).await,
+            Work::Publish(lists) => run.publish_lists(lists).await,
             _ if self.destinations.iter().all(|destination| destination.is_cancelled()) => {}
-            Work::List => run.list_slots().await,
+            Work::List { has_hot_keys } => run.list_slots(*has_hot_keys).await,
             Work::Scan(hash_range) => run.scan_slots(*hash_range).await,
             Work::Key(key) => run.load_key(key).await,
             Work::MemberRange(ranges, range) => run.load_member_range(ranges, *range).await,
             Work::Follow => run.follow_logs().await,
             Work::Apply => run.apply_records(),
             Work::CatchUp(positions) => run.catch_up(positions).await,
-            Work::Trim(keys) => run.trim_table(keys),
+            Work::Trim(large_keys, hot_keys) => run.trim_table(large_keys, hot_keys),
+            Work::CheckHotKeys(selections) => run.check_hot_keys(selections).await,
+            Work::HotKeys(prefixes) => run.load_hot_keys(prefixes).await,
         }
-        let Run { reports, next_loads, .. } = run;
-        Outcome { load: self, reports, next_loads }
+        let Run { reports, next_loads, sweep_summary, .. } = run;
+        Outcome { load: self, reports, next_loads, sweep_summary }
     }
 }
 
@@ -215,15 +244,25 @@ struct Run<'a, H> {
     host: &'a H,
     reports: Vec<(Arc<Destination>, Report)>,
     next_loads: Vec<Load>,
+    sweep_summary: Option<SweepSummary>,
 }
 
-impl<H: Host> Run<'_, H> {
+impl<'a, H: Host> Run<'a, H> {
+    fn new(load: &'a Load, host: &'a H) -> Self {
+        Self { load, host, reports: Vec::new(), next_loads: Vec::new(), sweep_summary: None }
+    }
+
     fn build_request(&self, slot: Slot, operation: ReadOperation) -> StreamRequest {
         let Load { attempt, replica_offset, priority, .. } = *self.load;
         let class = match priority {
-            Priority::DemandedKey | Priority::OwnedKey | Priority::OwnedScan => ReadClass::Recovery,
-            Priority::HandoffKey | Priority::HandoffScan => ReadClass::Planned,
-            Priority::SuccessorKey => ReadClass::Maintenance,
+            Priority::DemandedKey
+            | Priority::OwnedKey
+            | Priority::OwnedHotKeys
+            | Priority::OwnedScan => ReadClass::Recovery,
+            Priority::HandoffKey | Priority::HandoffHotKeys | Priority::HandoffScan => {
+                ReadClass::Planned
+            }
+            Priority::SuccessorKey | Priority::SuccessorHotKeys => ReadClass::Maintenance,
         };
         let idle_timeout = IDLE_TIMEOUT * (1 + attempt / tercet_log::REPLICA_COUNT as u32);
         let is_paced = self.load.is_paced();

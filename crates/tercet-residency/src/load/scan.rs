@@ -12,7 +12,7 @@ use super::{Destination, Host, ItemStream, Report, Run, Work, make_item_error};
 use crate::follower::{Barrier, Contents, Snapshot};
 
 /// What makes a scan's result current when it is installed.
-enum Guard {
+pub(super) enum ScanGuard {
     Owned(ScanTicket),
     Followed(Barrier),
 }
@@ -20,7 +20,7 @@ enum Guard {
 struct SlotScan {
     destination: Arc<Destination>,
     target: ReadTarget,
-    guard: Guard,
+    guard: ScanGuard,
     hasher: KeyHasher,
     /// The first hash of the range that is not loaded.
     first_hash: u64,
@@ -30,6 +30,34 @@ fn inspect_table(table: &SlotTable, hash_range: HashRange) -> Option<(KeyHasher,
     let unloaded = table.unloaded_ranges().iter().find(|range| *range.end() >= hash_range.first)?;
     let first_hash = hash_range.first.max(*unloaded.start());
     (first_hash <= hash_range.last).then_some((table.hasher(), first_hash))
+}
+
+impl Destination {
+    /// Starts a read of `hash_range`, unless `inspect` finds that the table does not need it.
+    pub(super) async fn begin_scan<R: Send>(
+        &self,
+        host: &impl Host,
+        hash_range: HashRange,
+        inspect: impl FnOnce(&SlotTable) -> Option<R> + Send,
+    ) -> Option<(R, ScanGuard, ReadTarget)> {
+        let (result, guard) = match &self.follower {
+            _ if self.is_cancelled() => return None,
+            Some(follower) => {
+                let (barrier, result) = follower.begin_read(inspect)?;
+                (result?, ScanGuard::Followed(barrier))
+            }
+            None => {
+                let begin = |table: &mut SlotTable| {
+                    Some((inspect(table)?, table.begin_scan(hash_range.first..=hash_range.last)))
+                };
+                let (result, ticket) = self.with_owned_table(host, begin).await??;
+                (result, ScanGuard::Owned(ticket))
+            }
+        };
+        let barrier = if let ScanGuard::Followed(barrier) = &guard { Some(barrier) } else { None };
+        let target = self.get_read_target(host, barrier)?;
+        Some((result, guard, target))
+    }
 }
 
 impl<H: Host> Run<'_, H> {
@@ -53,26 +81,9 @@ impl<H: Host> Run<'_, H> {
         destination: &Arc<Destination>,
         hash_range: HashRange,
     ) -> Option<SlotScan> {
-        let ((hasher, first_hash), guard) = match &destination.follower {
-            _ if destination.is_cancelled() => return None,
-            Some(follower) => {
-                let (barrier, start) =
-                    follower.begin_read(|table| inspect_table(table, hash_range))?;
-                (start?, Guard::Followed(barrier))
-            }
-            None => {
-                let begin = |table: &mut SlotTable| {
-                    let start = inspect_table(table, hash_range)?;
-                    Some((
-                        start,
-                        Guard::Owned(table.begin_scan(hash_range.first..=hash_range.last)),
-                    ))
-                };
-                destination.with_owned_table(self.host, begin).await??
-            }
-        };
-        let barrier = if let Guard::Followed(barrier) = &guard { Some(barrier) } else { None };
-        let target = destination.get_read_target(self.host, barrier)?;
+        let inspect = |table: &SlotTable| inspect_table(table, hash_range);
+        let ((hasher, first_hash), guard, target) =
+            destination.begin_scan(self.host, hash_range, inspect).await?;
         Some(SlotScan { destination: destination.clone(), target, guard, hasher, first_hash })
     }
 
@@ -150,7 +161,7 @@ impl<H: Host> Run<'_, H> {
         if self.host.get_memory_status().is_nearly_full() {
             segment.evict_values();
         }
-        let Guard::Owned(ticket) = &scan.guard else { return Ok(Some(segment)) };
+        let ScanGuard::Owned(ticket) = &scan.guard else { return Ok(Some(segment)) };
         let install = |table: &mut SlotTable| table.install_segment(ticket, segment);
         match scan.destination.with_owned_table(self.host, install).await {
             Some(true) => Ok(None),

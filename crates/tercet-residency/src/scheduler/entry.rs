@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tercet_cluster::ReplicaSet;
 use tercet_log::{LogPosition, Time};
 
+use super::hot_keys::HotKeyState;
 use crate::Priority;
 use crate::follower::Follower;
 use crate::load::{Destination, KeyLoad, KeyResult, Listing, Work};
@@ -19,11 +20,13 @@ const HANDOFF_PASS_COUNT: u8 = 3;
 pub(crate) enum Goal {
     /// The node owns the table, and loads all keys.
     Owned,
-    /// The node is the slot's successor, and follows its large keys.
-    LargeKeys,
+    /// The node is the slot's successor, and follows its large keys and hot keys.
+    Successor,
     /// The slot will return, so the table that the node had is followed as it is.
     Retained,
-    /// The node is the target of a handoff, and follows all keys.
+    /// The node is the target of a handoff, and follows the large keys and hot keys.
+    HotKeys,
+    /// The same with all keys, in a cluster whose version has no lists of hot keys.
     AllKeys,
     /// A claim takes the table at this position, or else serves without it at the deadline.
     CatchUp { adopted: LogPosition, deadline: Time },
@@ -33,9 +36,22 @@ impl Goal {
     pub(super) fn get_key_priority(self) -> Priority {
         match self {
             Self::Owned | Self::CatchUp { .. } => Priority::OwnedKey,
-            Self::AllKeys => Priority::HandoffKey,
-            Self::LargeKeys | Self::Retained => Priority::SuccessorKey,
+            Self::HotKeys | Self::AllKeys => Priority::HandoffKey,
+            Self::Successor | Self::Retained => Priority::SuccessorKey,
         }
+    }
+
+    pub(super) fn get_hot_key_priority(self) -> Priority {
+        match self.get_key_priority() {
+            Priority::OwnedKey => Priority::OwnedHotKeys,
+            Priority::HandoffKey => Priority::HandoffHotKeys,
+            _ => Priority::SuccessorHotKeys,
+        }
+    }
+
+    /// Whether the slot is listed periodically.
+    pub(super) fn follows_listings(self) -> bool {
+        matches!(self, Self::Successor | Self::HotKeys)
     }
 }
 
@@ -53,6 +69,7 @@ pub(super) struct Entry {
     pub replicas: ReplicaSet,
     pub destination: Arc<Destination>,
     pub keys: BTreeMap<Bytes, KeyState>,
+    pub hot_keys: HotKeyState,
     /// For each listed key that has been loaded, its size in memory per byte of storage's estimate.
     pub size_ratios: BTreeMap<Bytes, f64>,
     /// The loads of `destination` that have not finished, by kind.
@@ -60,7 +77,7 @@ pub(super) struct Entry {
     pub log_count: u32,
     pub apply_count: u32,
     pub scan_count: u32,
-    /// The last one. Its large keys are kept only for [`Goal::LargeKeys`].
+    /// The last one. Its large keys are kept only for [`Goal::Successor`].
     pub listing: Option<Box<Listing>>,
     pub is_listing_stale: bool,
     /// A moving average of the records between two listings.
@@ -80,6 +97,7 @@ impl Entry {
             needs_trimming: destination.follower.is_some(),
             destination,
             keys: BTreeMap::new(),
+            hot_keys: HotKeyState::default(),
             size_ratios: BTreeMap::new(),
             list_count: 0,
             log_count: 0,
@@ -103,11 +121,12 @@ impl Entry {
 
     pub fn get_load_count(&mut self, work: &Work) -> Option<&mut u32> {
         match work {
-            Work::List => Some(&mut self.list_count),
+            Work::List { .. } => Some(&mut self.list_count),
             Work::Follow | Work::CatchUp(_) => Some(&mut self.log_count),
             Work::Apply => Some(&mut self.apply_count),
             Work::Scan(_) => Some(&mut self.scan_count),
-            Work::Key(_) | Work::MemberRange(..) | Work::Trim(_) => None,
+            Work::HotKeys(_) => Some(&mut self.hot_keys.loading_count),
+            _ => None,
         }
     }
 
@@ -115,9 +134,9 @@ impl Entry {
         let state = self.keys.remove(&key);
         match (self.goal, result, state) {
             // A successor tries again.
-            (Goal::Owned, ..) | (Goal::LargeKeys, KeyResult::Skipped, _) => return,
+            (Goal::Owned, ..) | (Goal::Successor, KeyResult::Skipped, _) => return,
             (
-                Goal::LargeKeys,
+                Goal::Successor,
                 KeyResult::Loaded { size_bytes },
                 Some(KeyState::Loading(load, _)),
             ) => {
@@ -148,15 +167,16 @@ impl Entry {
         self.has_followed = true;
         let is_loaded = self.is_loaded();
         self.remaining_pass_count = self.remaining_pass_count.saturating_sub(is_loaded.into());
-        self.goal == Goal::AllKeys
+        matches!(self.goal, Goal::HotKeys | Goal::AllKeys)
             && (self.listing.is_none() || is_loaded && self.remaining_pass_count > 0)
     }
 
     pub fn is_active(&self) -> bool {
         let has_large_keys = self.listing.as_ref().is_some_and(|last| !last.large_keys.is_empty());
+        let has_hot_keys = !self.hot_keys.selection.list.hash_prefixes.is_empty();
         self.get_follower().is_some()
             || has_large_keys
-            || self.goal == Goal::LargeKeys && self.is_listing_stale
+            || self.goal.follows_listings() && (self.is_listing_stale || has_hot_keys)
     }
 
     pub fn is_loaded(&self) -> bool {

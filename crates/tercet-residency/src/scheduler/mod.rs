@@ -1,6 +1,7 @@
 //! Plans the loads that bring each slot's table to its goal (`journal/cold-load-scheduler.md`).
 
 mod entry;
+mod hot_keys;
 mod queue;
 mod successors;
 
@@ -16,6 +17,7 @@ use tercet_log::{HashRange, LogPosition, Slot, SlotRange, Time};
 
 use self::entry::{Entry, KeyState};
 pub(crate) use self::entry::{Goal, KeyWaiter};
+use self::hot_keys::{HotKeyPlanner, HotKeyState};
 use self::queue::LoadQueue;
 use crate::follower::Follower;
 use crate::load::{Destination, Destinations, KeyLoad, Listing, Load, Outcome, Report, Work};
@@ -24,8 +26,6 @@ use crate::{MemoryStatus, Priority};
 
 /// Shorter than a flush, so that the records are still in the replica's memory.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
-/// How often a successor looks for large keys that no notice has announced.
-const LISTING_INTERVAL: Duration = Duration::from_secs(5);
 /// Clients wait meanwhile. After this long, serving with no key resident is the lesser cost.
 pub(crate) const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(300);
 const WRITE_RATE_SMOOTHING: f32 = 1.0 / 16.0;
@@ -41,6 +41,11 @@ pub struct SchedulerConfig {
     /// The limit on the running paced loads of one priority.
     pub stream_count: usize,
     pub bytes_per_scan: u64,
+    /// How often a successor reads the lists of hot keys, and looks for large keys that no notice
+    /// has announced. An owner publishes its lists up to twice as often.
+    pub listing_interval: Duration,
+    /// The published hot keys take at most this percentage of the owned data, if all of that is resident.
+    pub hot_set_percent: u8,
     /// Kept at the size of all followed tables.
     pub followed_bytes: Arc<AtomicU64>,
 }
@@ -53,6 +58,10 @@ pub struct LoadStatus {
     pub cold_large_key_count: u32,
     /// Large keys that it does not load, because they exceed its budget.
     pub excess_large_key_count: u32,
+    /// The hot keys that the node should hold for other nodes' slots.
+    pub followed_hot_key_count: u64,
+    /// The hot keys of any slot that it has yet to load.
+    pub missing_hot_key_count: u64,
 }
 
 pub(crate) struct LoadScheduler {
@@ -64,6 +73,7 @@ pub(crate) struct LoadScheduler {
     /// Owned slots whose first loading has not finished.
     pub loading_slots: BTreeSet<Slot>,
     queue: LoadQueue,
+    hot_keys: HotKeyPlanner,
     /// The estimated size of the large keys that are being built.
     loading_bytes: Arc<AtomicU64>,
     /// Slots that may need a listing or a pass over their log now.
@@ -80,6 +90,7 @@ impl LoadScheduler {
     pub fn new(config: SchedulerConfig) -> Self {
         Self {
             queue: LoadQueue::new(config.stream_count),
+            hot_keys: HotKeyPlanner::new(),
             loading_bytes: Arc::default(),
             config,
             hasher: KeyHasher::new(0),
@@ -93,6 +104,11 @@ impl LoadScheduler {
             caught_up_tables: Vec::new(),
             garbage: Vec::new(),
         }
+    }
+
+    /// Call it once the cluster version has lists of hot keys.
+    pub fn enable_hot_keys(&mut self) {
+        self.hot_keys.is_enabled = true;
     }
 
     pub fn get_goal(&self, slot: Slot) -> Option<Goal> {
@@ -174,6 +190,7 @@ impl LoadScheduler {
         let mut new_entry = Entry::new(goal, replicas, Destination::new(slot, follower));
         (new_entry.listing, new_entry.write_rate) = (listing, entry.write_rate);
         new_entry.size_ratios = std::mem::take(&mut entry.size_ratios);
+        new_entry.hot_keys = HotKeyState::new(entry.hot_keys.selection.clone());
         new_entry.needs_trimming = false;
         self.insert_entry(slot, new_entry);
     }
@@ -213,8 +230,15 @@ impl LoadScheduler {
     }
 
     pub fn get_status(&self) -> LoadStatus {
-        let successors = || self.iter_active_entries().filter(|(_, e)| e.goal == Goal::LargeKeys);
+        let successors = || self.iter_active_entries().filter(|(_, e)| e.goal == Goal::Successor);
+        let followed = || self.iter_active_entries().filter(|(_, e)| e.goal.follows_listings());
+        let loading = self.loading_slots.iter().map(|&slot| (slot, &self.entries[slot]));
+        let count_missing = |(_, entry): (_, &Entry)| entry.hot_keys.count_missing_keys() as u64;
         LoadStatus {
+            followed_hot_key_count: followed()
+                .map(|(_, entry)| entry.hot_keys.selection.prefix_count as u64)
+                .sum(),
+            missing_hot_key_count: followed().chain(loading).map(count_missing).sum(),
             loading_slot_count: self.loading_slots.len() as u32,
             cold_large_key_count: successors().map(|(_, e)| e.count_loading_keys() as u32).sum(),
             excess_large_key_count: successors().map(|(_, e)| e.count_excess_keys() as u32).sum(),
@@ -230,10 +254,11 @@ impl LoadScheduler {
     }
 
     pub fn handle_outcome(&mut self, now: Time, outcome: Outcome) {
-        let Outcome { load, reports, next_loads } = outcome;
+        let Outcome { load, reports, next_loads, sweep_summary } = outcome;
         self.queue.handle_finished(&load);
         self.count_load(&load, -1);
-        let (mut listed_slots, mut unapplied) = (Vec::new(), Vec::new());
+        let (mut listed_slots, mut unapplied, mut swept_lists) =
+            (Vec::new(), Vec::new(), Vec::new());
         for (destination, report) in reports {
             let slot = destination.slot;
             let Some(entry) = self.entries.get_mut(slot).filter(|_| !destination.is_cancelled())
@@ -242,7 +267,12 @@ impl LoadScheduler {
                 continue;
             };
             match report {
-                Report::Listed(listing) => {
+                Report::Listed(mut listing) => {
+                    if let Some(list) = listing.hot_keys.take() {
+                        self.hot_keys.set_list(entry, Arc::new(list));
+                        self.active_slots.insert(slot);
+                        self.due_slots.extend((entry.goal != Goal::Successor).then_some(slot));
+                    }
                     if let Some(old) = &entry.listing {
                         let count = listing.position.lsn.saturating_sub(old.position.lsn) as f32;
                         entry.write_rate += (count - entry.write_rate) * WRITE_RATE_SMOOTHING;
@@ -250,7 +280,7 @@ impl LoadScheduler {
                     self.active_slots.extend((!listing.large_keys.is_empty()).then_some(slot));
                     entry.size_ratios.retain(|key, _| listing.large_keys.contains_key(key));
                     entry.listing = Some(Box::new(listing));
-                    listed_slots.extend((entry.goal != Goal::LargeKeys).then_some(slot));
+                    listed_slots.extend((entry.goal != Goal::Successor).then_some(slot));
                 }
                 Report::FoundLargeKey(key, bytes) => _ = self.start_key(now, slot, key, bytes),
                 Report::FinishedKey(key, result) => entry.finish_key(key, result),
@@ -259,6 +289,11 @@ impl LoadScheduler {
                 Report::Followed { has_records: false } | Report::Applied => {
                     self.due_slots.extend(entry.finish_pass().then_some(slot));
                 }
+                Report::MissingHotKeys(prefixes) => {
+                    self.hot_keys.set_missing_prefixes(slot, entry, prefixes);
+                }
+                Report::FailedHotKey => entry.hot_keys.is_check_due = true,
+                Report::Swept(list) => swept_lists.push(list),
                 Report::CaughtUp(table) => self.finish_catch_up(slot, Some(table)),
                 Report::Lost => self.handle_lost_table(slot),
             }
@@ -268,6 +303,9 @@ impl LoadScheduler {
             self.push_load(now, Load::new(Work::Apply, unapplied, load.priority));
         }
         self.plan_loads(now, &listed_slots);
+        if let Some(summary) = sweep_summary {
+            self.finish_sweep(now, summary, swept_lists);
+        }
         load.destinations.iter().for_each(|next| self.update_loading_slots(next.slot));
         // It may hold the last reference to a table or to the parts of a key.
         if load.destinations.iter().any(|destination| destination.is_cancelled()) {
@@ -286,10 +324,10 @@ impl LoadScheduler {
         let entry = self.entries.get_mut(slot).expect("the report's slot has an entry");
         match entry.goal {
             Goal::CatchUp { .. } => return self.finish_catch_up(slot, None),
-            Goal::Retained | Goal::LargeKeys => {
-                (entry.goal, entry.listing) = (Goal::LargeKeys, None)
+            Goal::Retained | Goal::Successor => {
+                (entry.goal, entry.listing) = (Goal::Successor, None)
             }
-            Goal::Owned | Goal::AllKeys => {}
+            Goal::Owned | Goal::HotKeys | Goal::AllKeys => {}
         }
         self.replace_follower(slot, false);
         self.due_slots.insert(slot);
@@ -309,7 +347,8 @@ impl LoadScheduler {
             let listing: &mut Listing = entry.listing.as_mut().expect("the slot was listed");
             let large_keys = std::mem::take(&mut listing.large_keys);
             let small_bytes = listing.estimated_bytes.saturating_sub(large_keys.values().sum());
-            let destination = entry.destination.clone();
+            let (destination, needs_scan) =
+                (entry.destination.clone(), entry.goal != Goal::HotKeys);
             if is_owned && listing.estimated_bytes <= MAX_EMPTY_SLOT_BYTES && large_keys.is_empty()
             {
                 empty_slots.push(destination);
@@ -317,6 +356,9 @@ impl LoadScheduler {
             }
             for (key, bytes) in large_keys {
                 self.start_key(now, slot, key, bytes);
+            }
+            if !needs_scan {
+                continue;
             }
             let priority = if is_owned { Priority::OwnedScan } else { Priority::HandoffScan };
             let range_count = small_bytes.div_ceil(self.config.bytes_per_scan);
@@ -366,6 +408,7 @@ impl LoadScheduler {
     }
 
     fn count_load(&mut self, load: &Load, change: i32) {
+        self.hot_keys.count_load(load, change);
         for destination in load.destinations.iter().filter(|next| !next.is_cancelled()) {
             let entry = self.entries.get_mut(destination.slot);
             if let Some(count) = entry.and_then(|entry| entry.get_load_count(&load.work)) {
@@ -393,16 +436,18 @@ impl LoadScheduler {
             self.shrink_retained_tables(now, memory);
             self.active_slots.retain(|&slot| self.entries.get(slot).is_some_and(Entry::is_active));
             self.due_slots.extend(&self.active_slots);
+            self.start_sweep(now);
         }
         if now >= self.listing_time {
-            self.listing_time = now + LISTING_INTERVAL;
+            self.listing_time = now + self.config.listing_interval;
             let entries = self.entries.iter_range(SlotRange::ALL);
-            let successors = entries.filter(|(_, entry)| entry.goal == Goal::LargeKeys);
+            let successors = entries.filter(|(_, entry)| entry.goal.follows_listings());
             for slot in Vec::from_iter(successors.map(|(slot, _)| slot)) {
                 self.request_listing(slot);
             }
         }
         self.poll_due_slots(now);
+        self.start_hot_key_loads(now);
         self.queue.start_loads(now, memory.get_demand_budget())
     }
 
@@ -410,15 +455,18 @@ impl LoadScheduler {
     fn poll_due_slots(&mut self, now: Time) {
         let mut listings = BTreeMap::<_, Destinations>::new();
         let mut passes = BTreeMap::<_, (Destinations, Vec<_>)>::new();
-        for slot in std::mem::take(&mut self.due_slots) {
+        let due_slots = std::mem::take(&mut self.due_slots);
+        self.check_hot_keys(now, &due_slots);
+        for slot in due_slots {
             let Some(entry) = self.entries.get_mut(slot) else { continue };
             let group = (entry.replicas, entry.goal.get_key_priority());
             let needs_listing = match entry.goal {
                 Goal::Owned => entry.listing.is_none(),
-                Goal::LargeKeys => entry.listing.is_none() || entry.is_listing_stale,
+                Goal::Successor => entry.listing.is_none() || entry.is_listing_stale,
                 // A table that cannot catch up is replaced before anything is loaded into it.
-                Goal::AllKeys => {
-                    entry.listing.is_none()
+                Goal::HotKeys | Goal::AllKeys => {
+                    (entry.listing.is_none()
+                        || entry.goal.follows_listings() && entry.is_listing_stale)
                         && (entry.has_followed || entry.get_follower().is_none())
                 }
                 Goal::Retained | Goal::CatchUp { .. } => false,
@@ -436,7 +484,8 @@ impl LoadScheduler {
             }
         }
         for ((_, priority), destinations) in listings {
-            self.push_load(now, Load::new(Work::List, destinations, priority));
+            let work = Work::List { has_hot_keys: self.hot_keys.is_enabled };
+            self.push_load(now, Load::new(work, destinations, priority));
         }
         for ((_, priority), (destinations, positions)) in passes {
             let work = if positions.is_empty() { Work::Follow } else { Work::CatchUp(positions) };

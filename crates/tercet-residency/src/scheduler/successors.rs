@@ -32,7 +32,9 @@ fn select_keys(entry: &Entry, budget_bytes: &mut u64) -> Vec<(Bytes, u64)> {
         return keys;
     }
     // The table also holds the records that wait for a load, and estimates can be low.
-    match old_budget_bytes.checked_sub(entry.get_memory_bytes()) {
+    let memory_bytes =
+        entry.get_memory_bytes().saturating_sub(entry.hot_keys.estimate_memory_bytes());
+    match old_budget_bytes.checked_sub(memory_bytes) {
         Some(remaining_bytes) => *budget_bytes = remaining_bytes.min(*budget_bytes),
         None => (*budget_bytes, keys) = (old_budget_bytes, Vec::new()),
     }
@@ -40,28 +42,34 @@ fn select_keys(entry: &Entry, budget_bytes: &mut u64) -> Vec<(Bytes, u64)> {
 }
 
 impl LoadScheduler {
-    /// Follows the large keys of the busiest slots, as far as the successors' budget allows.
+    /// Follows the large keys of the busiest slots, as far as their budget allows, and then hot keys.
     pub(super) fn plan_successors(&mut self, now: Time, memory: MemoryStatus) {
         let mut candidates = Vec::new();
-        for (slot, entry) in self.iter_active_entries().filter(|(_, e)| e.goal == Goal::LargeKeys) {
+        for (slot, entry) in self.iter_active_entries().filter(|(_, e)| e.goal == Goal::Successor) {
             let Some(listing) = &entry.listing else { continue };
             let is_followed = entry.get_follower().is_some();
-            if is_followed || !listing.large_keys.is_empty() {
+            if is_followed != (entry.hot_keys.selection.prefix_count > 0)
+                || entry.needs_trimming
+                || !(listing.large_keys.is_empty() && entry.keys.is_empty())
+            {
                 let factor = if is_followed { INCUMBENT_FACTOR } else { 1.0 };
                 candidates.push((Reverse(((entry.write_rate * factor) as u64, is_followed)), slot));
             }
         }
         candidates.sort_unstable();
-        let mut budget_bytes = memory.get_successor_budget();
+        let mut budget_bytes = memory.get_large_key_budget();
         for (_, slot) in candidates {
             let keys = select_keys(&self.entries[slot], &mut budget_bytes);
             self.follow_keys(now, slot, keys);
         }
+        self.fit_hot_keys(memory, memory.get_large_key_budget() - budget_bytes);
     }
 
     fn follow_keys(&mut self, now: Time, slot: Slot, keys: Vec<(Bytes, u64)>) {
-        if keys.is_empty() == self.entries[slot].get_follower().is_some() {
-            self.replace_follower(slot, !keys.is_empty());
+        let entry = &self.entries[slot];
+        let is_needed = !keys.is_empty() || entry.hot_keys.selection.prefix_count > 0;
+        if is_needed != entry.get_follower().is_some() {
+            self.replace_follower(slot, is_needed);
         }
         let entry = self.entries.get_mut(slot).expect("the slot is a candidate");
         let is_unused = |key: &Bytes, state: &mut KeyState| {
@@ -69,7 +77,8 @@ impl LoadScheduler {
         };
         let unused_count = entry.keys.extract_if(.., is_unused).count();
         if std::mem::take(&mut entry.needs_trimming) || unused_count > 0 {
-            let work = Work::Trim(keys.iter().map(|(key, _)| key.clone()).collect());
+            let large_keys = keys.iter().map(|(key, _)| key.clone()).collect();
+            let work = Work::Trim(large_keys, entry.hot_keys.selection.clone());
             let destinations = vec![entry.destination.clone()];
             self.push_load(now, Load::new(work, destinations, Priority::SuccessorKey));
         }
@@ -78,7 +87,7 @@ impl LoadScheduler {
         }
     }
 
-    /// Owned slots come first. A retained table that does not fit is reduced to its large keys.
+    /// Owned slots come first. A retained table that does not fit is reduced to a successor's keys.
     pub(super) fn shrink_retained_tables(&mut self, now: Time, memory: MemoryStatus) {
         let mut excess_bytes = memory.excess_bytes;
         let mut slots = Vec::new();
@@ -86,13 +95,13 @@ impl LoadScheduler {
             if excess_bytes == 0 {
                 break;
             }
-            if entry.needs_trimming && matches!(entry.goal, Goal::Retained | Goal::LargeKeys) {
+            if entry.needs_trimming && matches!(entry.goal, Goal::Retained | Goal::Successor) {
                 excess_bytes = excess_bytes.saturating_sub(entry.get_memory_bytes());
                 slots.extend((entry.goal == Goal::Retained).then_some((slot, entry.replicas)));
             }
         }
         for (slot, replicas) in slots {
-            self.set_goal(slot, replicas, Goal::LargeKeys);
+            self.set_goal(slot, replicas, Goal::Successor);
         }
         self.plan_successors(now, memory);
     }

@@ -212,10 +212,14 @@ impl ComputeProcess {
         let config = SchedulerConfig {
             stream_count: context.choose(&[1, 6]),
             bytes_per_scan: context.choose(&[4 << 10, 32 << 20]),
+            listing_interval: Duration::from_millis(context.choose(&[200, 200, 5000])),
+            hot_set_percent: context.choose(&[15, 60, 100]),
             followed_bytes: self.followed_bytes.clone(),
         };
         let mut shared = self.shared.lock();
         shared.large_key_bytes = context.choose(&[32, 256, 1 << 20]);
+        shared.access_clock_rate = context.choose(&[1, 100, 5000]);
+        shared.key_batch_length = context.choose(&[1, 64]);
         shared.memory.limit_bytes = context.choose(&[10 << 10, 1 << 30]);
         (self.node, self.lifecycle) = (node, Some(Lifecycle::new(node, self.incarnation, config)));
     }
@@ -225,6 +229,9 @@ impl ComputeProcess {
         if self.lifecycle.is_none() {
             return;
         }
+        let mut shared = self.shared.lock();
+        shared.access_time_ms = context.now.0 / 1_000_000 * shared.access_clock_rate;
+        drop(shared);
         loop {
             while let Some(event) = self.writer.poll_event() {
                 self.handle_writer_event(context, event);

@@ -81,6 +81,13 @@ impl ComputeProcess {
             let storage_node = replicas[(index + request.attempt as usize) % REPLICA_COUNT];
             let (class, operation, idle_timeout) =
                 (request.class, request.operation, request.idle_timeout);
+            match &operation {
+                ReadOperation::PublishHotKeys { .. } => {
+                    context.statistics.published_hot_key_lists += 1
+                }
+                ReadOperation::ScanRanges { .. } => context.statistics.hot_key_reads += 1,
+                _ => {}
+            }
             let read = PendingRead::Stream { items, idle_timeout, deadline: now + idle_timeout };
             let request = ReadRequest { request_id: 0, storage_node, class, operation };
             has_advanced |= !self.send_read(context, request, read);

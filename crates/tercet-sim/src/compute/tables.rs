@@ -9,7 +9,7 @@ use tercet_log::{LogPosition, RecordKind, Slot};
 use tercet_residency::TableOperation;
 
 use super::ComputeProcess;
-use super::host::HeldTable;
+use super::host::{HeldTable, HostState};
 use crate::context::Context;
 use crate::workload::{KEYS, compute_digest, compute_key_digest, execute_write};
 
@@ -50,6 +50,7 @@ impl ComputeProcess {
             self.execute_write(context, slot);
         }
         let mut shared = self.shared.lock();
+        let now_ms = shared.access_time_ms;
         match context.random.random_range(0..100) {
             0..3 => {
                 let duration = context.draw_duration(MAX_LOCK_DURATION);
@@ -59,7 +60,7 @@ impl ComputeProcess {
             6..16 => {
                 let Some(held) = shared.tables.get_mut(&slot) else { return };
                 let is_forced = context.random.random();
-                let evicted_bytes = held.table.evict_cold_keys(KEYS.len(), 0, is_forced);
+                let evicted_bytes = held.table.evict_cold_keys(KEYS.len(), now_ms, is_forced);
                 context.statistics.evictions += u64::from(evicted_bytes > 0);
             }
             // A killed script.
@@ -68,11 +69,16 @@ impl ComputeProcess {
                     return;
                 };
                 let table = &mut shared.tables.get_mut(&slot).expect("it is served").table;
-                execute_write(table, RecordKind::Effects, &mut context.random);
+                execute_write(table, RecordKind::Effects, now_ms, &mut context.random);
                 if context.random.random() || !table.roll_back_unsealed() {
                     (owned.is_serving, owned.is_abandoned) = (false, true);
                     shared.tables.remove(&slot);
                 }
+            }
+            // A read.
+            17..50 => {
+                let Some(held) = shared.tables.get_mut(&slot) else { return };
+                _ = held.table.begin(now_ms, &mut Vec::new()).get_value(context.choose(&KEYS));
             }
             _ => {}
         }
@@ -90,10 +96,11 @@ impl ComputeProcess {
             return false;
         }
         let mut shared = self.shared.lock();
+        let now_ms = shared.access_time_ms;
         let held = shared.tables.get_mut(&slot).expect("a served slot has a table");
         let resident_count = held.check_keys(slot);
         context.statistics.partly_resident_writes += u64::from(resident_count < KEYS.len() as u64);
-        let effects = execute_write(&mut held.table, kind, &mut context.random);
+        let effects = execute_write(&mut held.table, kind, now_ms, &mut context.random);
         held.model.apply_effects(&effects).expect("P2: the effects fit the log");
         let record = self.writer.build_record(slot, kind, &effects).expect("the slot is claimed");
         context.checker.record_append(&record, compute_digest(&mut held.model));
@@ -125,7 +132,7 @@ impl ComputeProcess {
         operation: Operation,
     ) {
         let lifecycle = self.lifecycle.as_mut().expect("only a registered node has slots");
-        let tables = &mut self.shared.lock().tables;
+        let HostState { tables, access_time_ms, large_key_bytes, .. } = &mut *self.shared.lock();
         let owned = self.slots.get_mut(&slot).filter(|owned| owned.claim.epoch == log.epoch);
         let (epoch, commit_lsn) = (log.epoch, log.lsn);
         match (operation, owned) {
@@ -138,9 +145,15 @@ impl ComputeProcess {
             (Operation::Table(TableOperation::Install(table)), _) => {
                 let is_warm = table.as_ref().is_some_and(|table| table.key_count() > 0);
                 context.statistics.warm_claims += u64::from(is_warm);
+                // Without large keys, only hot keys fill a table that has not been scanned.
+                let is_sparse =
+                    table.as_ref().is_some_and(|table| table.unloaded_ranges() == [0..=u64::MAX]);
+                context.statistics.claims_with_hot_keys +=
+                    u64::from(is_warm && is_sparse && *large_key_bytes >= 1 << 20);
                 let old_table = tables.remove(&slot).map(|held| held.table);
                 if let Some(mut table) = table.map(|table| *table).or(old_table) {
                     table.enable_versions();
+                    table.set_load_time(*access_time_ms);
                     table.advance_commit(commit_lsn);
                     let model = context.checker.build_table(slot, commit_lsn);
                     let mut held = HeldTable { table, model, epoch, commit_lsn };

@@ -6,6 +6,7 @@ mod digest;
 mod fragments;
 #[cfg(test)]
 mod golden_tests;
+mod hot_keys;
 mod maintenance;
 mod read;
 mod recovery;
@@ -42,6 +43,7 @@ pub use verified_scan::PeerReader;
 pub use volatile_mark::{MarkStore, VolatileMark};
 
 use self::batch::BatchTimer;
+use self::hot_keys::HotKeyLists;
 use self::maintenance::MaintenanceState;
 use self::unarchived_wal::UnarchivedWal;
 use self::volatile_mark::MarkRecorder;
@@ -99,6 +101,8 @@ pub struct StorageNode<F: FileSystem> {
     staged_snapshots: Mutex<BTreeMap<CopyId, StagedSnapshot<F>>>,
     /// For the next batch. Locked after `replica`.
     record_files: Mutex<Vec<RecordFile<F>>>,
+    /// Locked before `replica`.
+    hot_key_lists: Mutex<HotKeyLists>,
     status: Mutex<NodeStatus>,
 }
 
@@ -142,6 +146,7 @@ impl<F: FileSystem> StorageNode<F> {
             unarchived_wal: Mutex::default(),
             staged_snapshots: Mutex::default(),
             record_files: Mutex::default(),
+            hot_key_lists: Mutex::default(),
             status: Mutex::default(),
         };
         node.apply_topology(topology, now);

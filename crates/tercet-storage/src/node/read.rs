@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use tercet_engine::fs::FileSystem;
-use tercet_engine::{Fetch, Pacer, ScanRequest, Selection};
+use tercet_engine::{Fetch, Pacer, ScanRequest, Scanner, Selection};
 use tercet_log::message::{
     ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadSelection, ReadTarget,
     RejectionReason,
 };
 use tercet_log::replica::Replica;
-use tercet_log::{Lsn, NodeId, Record, RecordBatch, Slot, Time};
+use tercet_log::{HashRange, LogPosition, Lsn, NodeId, Record, RecordBatch, Slot, Time};
 
 use super::response_writer::ResponseWriter;
 use super::{PeerReader, StorageNode};
@@ -78,15 +78,15 @@ impl<F: FileSystem> StorageNode<F> {
         let ReadRequest { request_id, storage_node, ref operation, .. } = *request;
         let mut writer = ResponseWriter::new(request_id, send);
         let mut scanner = self.engine.create_scanner(pacer.clone());
-        let read_slots = |targets: &[ReadTarget], selection: ReadSelection| {
+        let read_slots = |targets: Vec<(ReadTarget, ReadSelection)>| {
             if let Some(peers) = peers.filter(|_| storage_node == self.id)
                 && !matches!(operation, ReadOperation::ListLargeKeys { .. })
             {
-                return self.scan_verified(targets, &selection, &mut scanner, peers, &mut writer);
+                return self.scan_verified(&targets, &mut scanner, peers, &mut writer);
             }
-            for target in targets {
+            for (target, selection) in &targets {
                 let scan = (self.check_node(storage_node))
-                    .and_then(|()| self.admit_scan(&mut self.lock_replica(), target, &selection));
+                    .and_then(|()| self.admit_scan(&mut self.lock_replica(), target, selection));
                 let result = scan.and_then(|scan| {
                     let scan = ScanRequest { max_lsn: find_max_lsn(operation, target), ..scan };
                     let emit = &mut |item| writer.add_item(item);
@@ -108,30 +108,32 @@ impl<F: FileSystem> StorageNode<F> {
         };
         match *operation {
             ReadOperation::Fetch { target, ref key, member_range: range, max_key_bytes } => {
-                read_slots(
-                    &[target],
-                    ReadSelection { key: Some(key.clone()), range, max_key_bytes },
-                );
+                let selection = ReadSelection { key: Some(key.clone()), range, max_key_bytes };
+                read_slots(vec![(target, selection)]);
             }
-            ReadOperation::Scan { ref targets, hash_range: range, max_key_bytes } => {
-                read_slots(targets, ReadSelection { key: None, range, max_key_bytes });
+            ReadOperation::Scan { ref targets, hash_range, max_key_bytes } => {
+                let selection = select_range(hash_range, max_key_bytes);
+                read_slots(targets.iter().map(|&target| (target, selection.clone())).collect());
+            }
+            ReadOperation::ScanRanges { ref targets, max_key_bytes } => {
+                let select = |&(target, range)| (target, select_range(range, max_key_bytes));
+                read_slots(targets.iter().map(select).collect());
             }
             ReadOperation::ListLargeKeys { ref targets, .. } => {
-                read_slots(targets, ReadSelection::ALL)
+                read_slots(targets.iter().map(|&target| (target, ReadSelection::ALL)).collect())
             }
             ReadOperation::ReadDigests { ref positions, ref selection } => {
-                for &position in positions {
-                    let result = self.check_node(storage_node).and_then(|()| {
-                        self.send_digests(position, selection, &mut scanner, &mut writer)
-                    });
-                    if let Err(error) = result {
-                        writer.add_failure(position.0, error);
-                    }
-                    if writer.is_cancelled {
-                        return;
-                    }
-                }
+                let parts = positions.iter().map(|&position| (position, selection.clone()));
+                self.read_digests(storage_node, parts, &mut scanner, &mut writer);
             }
+            ReadOperation::ReadRangeDigests { ref positions, max_key_bytes } => {
+                let parts = positions.iter().map(|&(slot, position, range)| {
+                    ((slot, position), select_range(range, max_key_bytes))
+                });
+                self.read_digests(storage_node, parts, &mut scanner, &mut writer);
+            }
+            ReadOperation::PublishHotKeys { ref lists } => self.store_hot_keys(lists),
+            ReadOperation::ListHotKeys { ref slots } => self.send_hot_keys(slots, &mut writer),
             ReadOperation::ReadLog { ref starts, committed_only } => {
                 self.read_logs(storage_node, starts, committed_only, &pacer, &mut writer);
             }
@@ -174,6 +176,25 @@ impl<F: FileSystem> StorageNode<F> {
             is_last: true,
             is_disk_slow: false,
         })
+    }
+
+    fn read_digests(
+        &self,
+        storage_node: NodeId,
+        parts: impl Iterator<Item = ((Slot, LogPosition), ReadSelection)>,
+        scanner: &mut Scanner<F>,
+        writer: &mut ResponseWriter<'_>,
+    ) {
+        for (position, selection) in parts {
+            let result = (self.check_node(storage_node))
+                .and_then(|()| self.send_digests(position, &selection, scanner, writer));
+            if let Err(error) = result {
+                writer.add_failure(position.0, error);
+            }
+            if writer.is_cancelled {
+                return;
+            }
+        }
     }
 
     fn check_node(&self, storage_node: NodeId) -> Result<(), ReadError> {
@@ -260,6 +281,10 @@ impl<F: FileSystem> StorageNode<F> {
         });
         self.engine.read_log(&starts, committed_only, pacer, &mut |item| writer.add_item(item));
     }
+}
+
+fn select_range(range: HashRange, max_key_bytes: Option<u64>) -> ReadSelection {
+    ReadSelection { key: None, range, max_key_bytes }
 }
 
 /// The reader of a bounded fetch compares the answers of two replicas, so they must be of one LSN.

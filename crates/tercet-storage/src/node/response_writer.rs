@@ -58,6 +58,7 @@ pub(super) fn measure_item(item: &ReadItem) -> usize {
                 bytes.len()
             }
             ReadItem::Records(batch) => batch.0.len(),
+            ReadItem::HotKeys(list) => size_of_val(&list.hash_prefixes[..]),
             _ => 0,
         }
 }

@@ -16,7 +16,7 @@ use tercet_engine::{ScanRequest, Scanner};
 use tercet_log::message::{
     KeyDigest, ReadError, ReadItem, ReadOperation, ReadSelection, ReadTarget,
 };
-use tercet_log::{LogPosition, NodeId, Slot};
+use tercet_log::{HashRange, LogPosition, NodeId, Slot};
 
 use super::StorageNode;
 use super::response_writer::{ResponseWriter, convert_error};
@@ -112,11 +112,12 @@ enum PeerFailure {
 /// Compares local digests with the peers'.
 struct Verifier<'a> {
     reader: &'a mut dyn PeerReader,
+    /// Of the current target. Those of a request differ only in their range.
     selection: &'a ReadSelection,
-    /// The current slot and the next ones, which have the same peers.
-    batch: VecDeque<(Slot, LogPosition)>,
-    /// By peer, the slot of the batch whose digests it sends next.
-    requested_slots: BTreeMap<NodeId, Slot>,
+    /// The current target and the next ones, which have the same peers.
+    batch: VecDeque<(Slot, LogPosition, HashRange)>,
+    /// By peer, the target of the batch whose digests it sends next.
+    requested_slots: BTreeMap<NodeId, (Slot, LogPosition, HashRange)>,
     /// The peers that may yet confirm the current slot. The first one is being compared. Each of two
     /// peers has a second entry, for the case that it is late or behind and the other fails too.
     candidates: Vec<NodeId>,
@@ -167,16 +168,25 @@ impl Verifier<'_> {
         self.candidates.retain(|&other| other != peer);
     }
 
+    /// Only a `ScanRanges` has different ranges, so its gate covers `ReadRangeDigests`.
+    fn build_request(&self) -> ReadOperation {
+        let ReadSelection { range, max_key_bytes, .. } = *self.selection;
+        if self.batch.iter().any(|target| target.2 != range) {
+            let positions = self.batch.clone().into();
+            return ReadOperation::ReadRangeDigests { positions, max_key_bytes };
+        }
+        let positions = self.batch.iter().map(|&(slot, position, _)| (slot, position)).collect();
+        ReadOperation::ReadDigests { positions, selection: self.selection.clone() }
+    }
+
     /// Drops candidates until one has sent as many digests as are confirmed.
     fn select_peer(&mut self) -> Result<(), ReadError> {
-        let slot = self.batch[0].0;
         while let Some(&peer) = self.candidates.first() {
             if self.delayed_peers.remove(&peer) {
                 self.reader.wait_for_replication();
             }
-            if self.requested_slots.remove(&peer) != Some(slot) {
-                let (positions, selection) = (self.batch.clone().into(), self.selection.clone());
-                self.reader.send_request(peer, ReadOperation::ReadDigests { positions, selection });
+            if self.requested_slots.remove(&peer) != Some(self.batch[0]) {
+                self.reader.send_request(peer, self.build_request());
             }
             self.peer_digests = Default::default();
             let result = self.receive_digests(peer).and_then(|_| {
@@ -210,7 +220,7 @@ impl Verifier<'_> {
             Some(ReadItem::Failed { error, .. }) => Err(PeerFailure::Refusal(error)),
             _ => return Err(PeerFailure::NoAnswer),
         };
-        self.requested_slots.extend(self.batch.get(1).map(|&(slot, _)| (peer, slot)));
+        self.requested_slots.extend(self.batch.get(1).map(|&target| (peer, target)));
         result
     }
 
@@ -283,8 +293,7 @@ fn omit_keys(
 impl<F: FileSystem> StorageNode<F> {
     pub(super) fn scan_verified(
         &self,
-        mut targets: &[ReadTarget],
-        selection: &ReadSelection,
+        mut targets: &[(ReadTarget, ReadSelection)],
         scanner: &mut Scanner<F>,
         reader: &mut dyn PeerReader,
         writer: &mut ResponseWriter<'_>,
@@ -292,7 +301,7 @@ impl<F: FileSystem> StorageNode<F> {
         let (batch, requested_slots, candidates, peer_digests) = Default::default();
         let mut verifier = Verifier {
             reader,
-            selection,
+            selection: const { &ReadSelection::ALL },
             batch,
             requested_slots,
             candidates,
@@ -304,7 +313,8 @@ impl<F: FileSystem> StorageNode<F> {
             lagging_peers: BTreeSet::new(),
         };
         let mut attempt_count = 0;
-        while let Some(target) = targets.first().filter(|_| !writer.is_cancelled) {
+        while let Some((target, selection)) = targets.first().filter(|_| !writer.is_cancelled) {
+            verifier.selection = selection;
             attempt_count += 1;
             match self.scan_first_target(targets, scanner, &mut verifier, writer) {
                 Err(ReadError::TooOld) if attempt_count < MAX_ATTEMPT_COUNT => {
@@ -323,21 +333,24 @@ impl<F: FileSystem> StorageNode<F> {
     /// Fails with `TooOld` if nothing was sent, and the slot needs a later position.
     fn scan_first_target(
         &self,
-        targets: &[ReadTarget],
+        targets: &[(ReadTarget, ReadSelection)],
         scanner: &mut Scanner<F>,
         verifier: &mut Verifier<'_>,
         writer: &mut ResponseWriter<'_>,
     ) -> Result<(), ReadError> {
         let mut replica = self.lock_replica();
-        let scan = self.admit_scan(&mut replica, &targets[0], verifier.selection)?;
+        let scan = self.admit_scan(&mut replica, &targets[0].0, verifier.selection)?;
         let mut peers = replica.get_peers(scan.slot).to_vec();
         if verifier.batch.is_empty() {
-            let find_position = |target: &ReadTarget| {
+            let find_position = |(target, selection): &(ReadTarget, ReadSelection)| {
                 let lsn = replica.admit_read(target).ok()?;
                 let epoch =
                     replica.get_log(target.slot)?.history.find_epoch(lsn).unwrap_or_default();
-                (replica.get_peers(target.slot) == peers)
-                    .then_some((target.slot, LogPosition { epoch, lsn }))
+                (replica.get_peers(target.slot) == peers).then_some((
+                    target.slot,
+                    LogPosition { epoch, lsn },
+                    selection.range,
+                ))
             };
             verifier
                 .batch

@@ -36,8 +36,13 @@ impl Metrics {
             ReadOperation::GrantResponses { .. }
             | ReadOperation::ReadClock
             | ReadOperation::Echo { .. }
+            | ReadOperation::PublishHotKeys { .. }
+            | ReadOperation::ListHotKeys { .. }
+            | ReadOperation::ReadRangeDigests { .. }
             | ReadOperation::ReadDigests { .. } => return,
-            ReadOperation::Scan { .. } | ReadOperation::ListLargeKeys { .. } => self.scans.inc(),
+            ReadOperation::Scan { .. }
+            | ReadOperation::ScanRanges { .. }
+            | ReadOperation::ListLargeKeys { .. } => self.scans.inc(),
             ReadOperation::ReadLog { .. }
             | ReadOperation::ReadLogAndWitnessLog { .. }
             | ReadOperation::ProbeLogs { .. } => self.log_reads.inc(),

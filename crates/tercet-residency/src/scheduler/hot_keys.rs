@@ -1,0 +1,263 @@
+//! Plans which hot keys each table holds, and when the owned slots' lists are published.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tercet_cluster::ReplicaSet;
+use tercet_data::FINGERPRINT_BITS;
+use tercet_log::message::HotKeyList;
+use tercet_log::{REPLICA_COUNT, Slot, SlotRange, Time};
+
+use super::entry::{Entry, Goal};
+use super::{LoadScheduler, MemoryStatus};
+use crate::Priority;
+use crate::load::{Destinations, HotKeySelection, Load, Sweep, SweepSummary, Work};
+
+/// Sweeps are spaced so that they take a few percent of a core.
+const SWEPT_KEYS_PER_SECOND: f64 = 500_000.0;
+/// Unchanged lists are published in one of this many sweeps, since replicas can lose them.
+const SWEEPS_PER_REFRESH: u32 = 15;
+const MAX_PREFIXES_PER_LOAD: usize = 128;
+const MAX_PREFIXES_PER_REQUEST: usize = 64 << 10;
+const MAX_SLOTS_PER_CHECK: usize = 256;
+/// A table that cannot hold its whole list holds the prefixes below some number of these steps.
+const FRACTION_STEP_COUNT: u64 = 64;
+
+/// What the scheduler knows about one slot's hot keys.
+#[derive(Default)]
+pub(super) struct HotKeyState {
+    /// Of the last list that was read or published.
+    pub selection: HotKeySelection,
+    /// The table must be compared with `selection`.
+    pub is_check_due: bool,
+    is_checked: bool,
+    /// What the last check found, apart from what loads have taken.
+    missing_prefixes: Vec<u32>,
+    pub loading_count: u32,
+}
+
+impl HotKeyState {
+    pub fn new(selection: HotKeySelection) -> Self {
+        Self { is_check_due: selection.prefix_count > 0, selection, ..Self::default() }
+    }
+
+    pub fn count_missing_keys(&self) -> usize {
+        match self.is_checked {
+            true => self.missing_prefixes.len() + self.loading_count as usize,
+            false => self.selection.prefix_count,
+        }
+    }
+
+    pub fn estimate_memory_bytes(&self) -> u64 {
+        let HotKeySelection { list, prefix_count } = &self.selection;
+        list.memory_bytes / list.hash_prefixes.len().max(1) as u64 * *prefix_count as u64
+    }
+}
+
+/// The node's state, beside that of its slots.
+pub(super) struct HotKeyPlanner {
+    /// The cluster version has the lists.
+    pub is_enabled: bool,
+    /// The part of their lists that fits in memory, in steps, for handoffs and for successors.
+    step_counts: [u64; 2],
+    /// Includes the slots that have missing prefixes.
+    missing_slots: BTreeSet<(Priority, Slot)>,
+    load_counts: BTreeMap<Priority, usize>,
+    /// `None` while a sweep runs.
+    sweep_time: Option<Time>,
+    sweep_count: u32,
+    active_bytes: u64,
+}
+
+impl HotKeyPlanner {
+    pub fn new() -> Self {
+        Self {
+            is_enabled: false,
+            step_counts: [FRACTION_STEP_COUNT; 2],
+            missing_slots: BTreeSet::new(),
+            load_counts: BTreeMap::new(),
+            sweep_time: Some(Time(0)),
+            sweep_count: 0,
+            active_bytes: 0,
+        }
+    }
+
+    pub fn count_load(&mut self, load: &Load, change: i32) {
+        if let Work::HotKeys(_) = load.work {
+            let count = self.load_counts.entry(load.priority).or_default();
+            *count = count.strict_add_signed(change as isize);
+        }
+    }
+
+    /// Selects the part of `list` that fits.
+    pub fn set_list(&self, entry: &mut Entry, list: Arc<HotKeyList>) {
+        let step_count = match entry.goal {
+            Goal::HotKeys => self.step_counts[0],
+            Goal::Successor => self.step_counts[1],
+            _ => FRACTION_STEP_COUNT,
+        };
+        let end_prefix = (step_count << FINGERPRINT_BITS) / FRACTION_STEP_COUNT;
+        let is_selected = |&prefix: &u32| u64::from(prefix) < end_prefix;
+        let prefix_count = list.hash_prefixes.partition_point(is_selected);
+        let (selection, state) = (HotKeySelection { list, prefix_count }, &mut entry.hot_keys);
+        state.is_check_due |= selection.get_prefixes() != state.selection.get_prefixes();
+        state.selection = selection;
+    }
+
+    pub fn set_missing_prefixes(&mut self, slot: Slot, entry: &mut Entry, prefixes: Vec<u32>) {
+        if !prefixes.is_empty() {
+            self.missing_slots.insert((entry.goal.get_hot_key_priority(), slot));
+        }
+        (entry.hot_keys.missing_prefixes, entry.hot_keys.is_checked) = (prefixes, true);
+    }
+}
+
+impl LoadScheduler {
+    /// Divides the memory for followed keys. Handoffs come first, since their slots are about to be owned.
+    pub(super) fn fit_hot_keys(&mut self, memory: MemoryStatus, large_key_bytes: u64) {
+        let mut budget_bytes = memory.get_followed_budget(self.hot_keys.active_bytes);
+        budget_bytes = budget_bytes.saturating_sub(large_key_bytes);
+        for (index, goal) in [Goal::HotKeys, Goal::Successor].into_iter().enumerate() {
+            let entries = || self.iter_active_entries().filter(|(_, entry)| entry.goal == goal);
+            let listed_bytes: u64 =
+                entries().map(|(_, entry)| entry.hot_keys.selection.list.memory_bytes).sum();
+            let max_count = budget_bytes.saturating_mul(FRACTION_STEP_COUNT) / listed_bytes.max(1);
+            budget_bytes = budget_bytes.saturating_sub(listed_bytes);
+            let (old_count, step_count) =
+                (self.hot_keys.step_counts[index], max_count.min(FRACTION_STEP_COUNT));
+            // Growth by one step would soon be undone, and costs disk reads.
+            if step_count == old_count || max_count == old_count + 1 {
+                continue;
+            }
+            let slots = Vec::from_iter(entries().map(|(slot, _)| slot));
+            self.hot_keys.step_counts[index] = step_count;
+            for slot in slots {
+                let entry = self.entries.get_mut(slot).expect("the slot is active");
+                self.hot_keys.set_list(entry, entry.hot_keys.selection.list.clone());
+            }
+        }
+    }
+
+    /// Starts the checks that are due among `slots`.
+    pub(super) fn check_hot_keys(&mut self, now: Time, slots: &BTreeSet<Slot>) {
+        let mut checks = Vec::new();
+        for &slot in slots {
+            let Some(entry) = self.entries.get_mut(slot) else { continue };
+            let has_table = entry.goal == Goal::Owned
+                || entry.goal.follows_listings() && entry.get_follower().is_some();
+            if has_table && std::mem::take(&mut entry.hot_keys.is_check_due) {
+                checks.push((entry.destination.clone(), entry.hot_keys.selection.clone()));
+            }
+        }
+        for checks in checks.chunks(MAX_SLOTS_PER_CHECK) {
+            let (destinations, selections) = checks.iter().cloned().unzip();
+            let work = Work::CheckHotKeys(selections);
+            self.push_load(now, Load::new(work, destinations, Priority::SuccessorHotKeys));
+        }
+    }
+
+    /// Creates only as many loads as can run, so that a later check can still change the rest.
+    pub(super) fn start_hot_key_loads(&mut self, now: Time) {
+        for priority in
+            [Priority::OwnedHotKeys, Priority::HandoffHotKeys, Priority::SuccessorHotKeys]
+        {
+            let is_awaited = priority != Priority::SuccessorHotKeys;
+            let max_load_count = if is_awaited { self.config.stream_count } else { 1 };
+            while self
+                .hot_keys
+                .load_counts
+                .get(&priority)
+                .is_none_or(|&count| count < max_load_count)
+                && let Some((destinations, prefixes)) = self.take_missing_prefixes(priority)
+            {
+                self.push_load(now, Load::new(Work::HotKeys(prefixes), destinations, priority));
+            }
+        }
+    }
+
+    fn take_missing_prefixes(&mut self, priority: Priority) -> Option<(Destinations, Vec<u32>)> {
+        let (mut destinations, mut prefixes, mut replicas) = (Vec::new(), Vec::new(), None);
+        let slots = &mut self.hot_keys.missing_slots;
+        while prefixes.len() < MAX_PREFIXES_PER_LOAD
+            && let Some(&(_, slot)) = slots.range((priority, 0)..=(priority, Slot::MAX)).next()
+        {
+            let Some(entry) = self.entries.get_mut(slot).filter(|entry| {
+                !entry.hot_keys.missing_prefixes.is_empty()
+                    && entry.goal.get_hot_key_priority() == priority
+            }) else {
+                slots.remove(&(priority, slot));
+                continue;
+            };
+            if *replicas.get_or_insert(entry.replicas) != entry.replicas {
+                break;
+            }
+            prefixes.extend(entry.hot_keys.missing_prefixes.pop());
+            destinations.push(entry.destination.clone());
+        }
+        (!prefixes.is_empty()).then_some((destinations, prefixes))
+    }
+
+    pub(super) fn start_sweep(&mut self, now: Time) {
+        let (max_percent, planner) = (self.config.hot_set_percent.into(), &mut self.hot_keys);
+        if !planner.is_enabled
+            || max_percent == 0
+            || planner.sweep_time.is_none_or(|time| now < time)
+        {
+            return;
+        }
+        // A table that still lacks its published keys would replace their list by a shorter one.
+        let entries = self.entries.iter_range(SlotRange::ALL).filter(|(_, entry)| {
+            entry.goal == Goal::Owned
+                && entry.listing.is_some()
+                && entry.hot_keys.count_missing_keys() == 0
+        });
+        let (destinations, old_lists) = entries
+            .map(|(_, entry)| (entry.destination.clone(), entry.hot_keys.selection.list.clone()))
+            .unzip();
+        planner.sweep_time = None;
+        let work = Work::Sweep(Sweep { old_lists, max_percent });
+        self.push_load(now, Load::new(work, destinations, Priority::SuccessorHotKeys));
+    }
+
+    /// Publishes those of the sweep's `lists` that have changed.
+    pub(super) fn finish_sweep(
+        &mut self,
+        now: Time,
+        summary: SweepSummary,
+        lists: Vec<HotKeyList>,
+    ) {
+        let delay = Duration::from_secs_f64(summary.key_count as f64 / SWEPT_KEYS_PER_SECOND);
+        let planner = &mut self.hot_keys;
+        planner.sweep_time = Some(now + delay.max(self.config.listing_interval / 2));
+        planner.sweep_count = (planner.sweep_count + 1) % SWEEPS_PER_REFRESH;
+        planner.active_bytes = summary.active_bytes;
+        let mut requests = BTreeMap::<ReplicaSet, Vec<(Vec<_>, usize)>>::new();
+        for list in lists.into_iter().map(Arc::new) {
+            let Some(entry) = self.entries.get_mut(list.slot) else { continue };
+            let prefix_count = list.hash_prefixes.len();
+            let selection = HotKeySelection { list: list.clone(), prefix_count };
+            let old_list = std::mem::replace(&mut entry.hot_keys.selection, selection).list;
+            (entry.hot_keys.is_checked, entry.hot_keys.is_check_due) = (true, false);
+            if old_list.hash_prefixes == list.hash_prefixes && planner.sweep_count != 0 {
+                continue;
+            }
+            let requests = requests.entry(entry.replicas).or_default();
+            match requests.last_mut().filter(|(_, count)| *count < MAX_PREFIXES_PER_REQUEST) {
+                Some((lists, count)) => {
+                    lists.push(list);
+                    *count += prefix_count;
+                }
+                None => requests.push((vec![list], prefix_count)),
+            }
+        }
+        for (lists, _) in requests.into_values().flatten() {
+            // Each attempt goes to another replica.
+            for attempt in 0..REPLICA_COUNT as u32 {
+                let work = Work::Publish(lists.clone());
+                let load = Load::new(work, Vec::new(), Priority::SuccessorHotKeys);
+                self.push_load(now, Load { attempt, ..load });
+            }
+        }
+    }
+}
