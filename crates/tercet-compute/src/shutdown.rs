@@ -43,6 +43,7 @@ async fn shut_down(node: &Node) {
         return tracing::warn!(reason, "exiting without a handoff");
     }
     tracing::info!("all slots are handed off");
+    node.continuity.is_stopping.store(true, Relaxed);
     let count_redirects = || node.statistics.collect_errors().get("MOVED").copied();
     let count_forwarded_commands = || node.tunnels.forwarded_command_count.load(Relaxed);
     _ = tokio::join!(

@@ -7,10 +7,16 @@
 
 #![forbid(unsafe_code)]
 
+mod backlog;
+mod executed_writes;
+mod move_reports;
 mod policy;
 mod profile;
 mod refusal;
 
+pub use self::backlog::{BACKLOG_DURATION, Backlog};
+pub use self::executed_writes::ExecutedWrites;
+pub use self::move_reports::{MIN_REPORT_INTERVAL, ReportedSlots, SentReports};
 pub use self::policy::Policy;
 pub use self::profile::*;
 pub use self::refusal::{RefusalContext, make_partial_pipeline_error};

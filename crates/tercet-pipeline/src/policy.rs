@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tercet_commands::{CommandSpec, Handler, ServerCommand};
 
-/// Covers the delay of a notification, and the client's reaction to it.
+/// Covers the delay of a message on StackExchange.Redis's channel, and the client's reaction to it.
 const NOTIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// ioredis gets no MOVED until the pipelines that it queued during a handoff have been sent, and the
 /// slot map is no longer delayed. It would reject the former, and use up its retries on the latter.
@@ -22,9 +22,14 @@ pub enum Policy {
     Pipelines,
     /// StackExchange.Redis never sends a transaction again. It is notified on a Pub/Sub channel.
     Transactions,
-    /// Everything, for this long after the slot has left, and until the pipeline ends. node-redis is sent SMIGRATED meanwhile.
-    /// A MOVED would fail its pipeline, and the commands in flight to a node without slots.
-    Temporary(Duration),
+    /// Every request that a tunnel can carry.
+    Everything,
+    /// Everything, until the client [has had SMIGRATED](crate::SentReports) and its pipeline has ended.
+    /// A MOVED would fail node-redis's pipeline, and its commands in flight to a node without slots.
+    UntilNotified,
+    /// What [may follow an executed write](crate::ExecutedWrites) in a pipeline, for a library that
+    /// sends the whole of a partly redirected pipeline again.
+    AfterWrite,
     /// Everything, while some reads get a MOVED that names this node, which can trigger a reload.
     /// Lettuce 6 refuses a redirect to a node that is not in its map.
     AllWithSelfRedirects,
@@ -37,11 +42,6 @@ pub enum Policy {
 }
 
 impl Policy {
-    /// For a library that sends the whole of a partly redirected pipeline again.
-    pub const WHOLE_PIPELINES: Self = Self::Temporary(SETTLING_DURATION);
-    /// For a library that reloads its map on SMIGRATED.
-    pub const UNTIL_NOTIFIED: Self = Self::Temporary(NOTIFICATION_TIMEOUT);
-
     pub fn covers_command(self, spec: &CommandSpec) -> bool {
         match self {
             Self::Transactions => matches!(spec.handler, Handler::Server(ServerCommand::Exec)),
@@ -55,15 +55,10 @@ impl Policy {
     /// The policy for a slot that this node last served `absence` ago.
     pub fn apply_absence(self, absence: Duration) -> Option<Self> {
         match self {
-            Self::Temporary(duration) if absence > duration => None,
             Self::WatchedSlots if absence > WATCH_TIMEOUT => None,
-            Self::MultiSlotPipelines if absence <= SETTLING_DURATION => {
-                Some(Self::Temporary(SETTLING_DURATION))
-            }
+            Self::MultiSlotPipelines if absence <= SETTLING_DURATION => Some(Self::Everything),
             // It also fails a command that is redirected to a node to which it is not connected yet.
-            Self::Transactions if absence <= NOTIFICATION_TIMEOUT => {
-                Some(Self::Temporary(NOTIFICATION_TIMEOUT))
-            }
+            Self::Transactions if absence <= NOTIFICATION_TIMEOUT => Some(Self::Everything),
             _ => Some(self),
         }
     }

@@ -22,7 +22,7 @@ pub struct RefusalContext {
 
 pub fn make_partial_pipeline_error() -> CommandError {
     let message = "The command was not executed, because its slot has moved or is unavailable. \
-        Earlier writes of its pipeline were executed";
+        Earlier writes of its connection were executed";
     message.into()
 }
 

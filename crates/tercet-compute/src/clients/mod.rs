@@ -15,7 +15,7 @@ use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use tercet_commands::{CommandSpec, get_all_commands};
 use tercet_log::Time;
-use tercet_pipeline::{ClientIdentity, ClientProfile};
+use tercet_pipeline::{ClientIdentity, ClientProfile, ReportedSlots};
 use tercet_resp::{Protocol, ReplyWriter};
 
 pub(crate) use self::description::describe_client;
@@ -27,7 +27,7 @@ use crate::replication::read_time;
 use crate::statistics::Counter;
 
 const MAX_EXPECTED_MAILBOX_BYTES: usize = 1 << 20;
-/// An older report may be wrong. Its client gets MOVED instead.
+/// An older report may be wrong. Its client gets a new one when it needs that.
 pub(crate) const MAX_MOVE_REPORT_AGE: Duration = Duration::from_secs(5);
 
 pub(crate) type ClientId = u64;
@@ -106,6 +106,18 @@ struct Mailbox {
     protocol: Protocol,
 }
 
+pub(crate) struct MoveReport {
+    pub slots: ReportedSlots,
+    /// The encoded SMIGRATED.
+    pub push: Vec<u8>,
+}
+
+impl MoveReport {
+    fn is_current(&self, now: Time) -> bool {
+        now < self.slots.creation_time + MAX_MOVE_REPORT_AGE
+    }
+}
+
 pub(crate) struct Client {
     pub id: ClientId,
     pub endpoints: Endpoints,
@@ -123,8 +135,8 @@ pub(crate) struct Client {
     pub subscription_bytes: AtomicUsize,
     /// Until then, one read may be redirected to this node itself. `Time(0)` if none may.
     pub redirect_deadline: AtomicCell<Time>,
-    /// Encoded SMIGRATED pushes that wait for the end of a pipeline, with their creation times.
-    move_reports: Mutex<VecDeque<(Time, Vec<u8>)>>,
+    /// The reports that wait for the end of a pipeline.
+    move_reports: Mutex<VecDeque<Arc<MoveReport>>>,
     has_move_reports: AtomicBool,
     mailbox: Mutex<Mailbox>,
     max_mailbox_bytes: usize,
@@ -197,10 +209,10 @@ impl Client {
         self.waker.wake_by_ref();
     }
 
-    pub fn queue_move_report(&self, push: Vec<u8>) {
+    pub fn queue_move_report(&self, report: Arc<MoveReport>) {
         let (mut reports, now) = (self.move_reports.lock(), read_time());
-        reports.retain(|report| now < report.0 + MAX_MOVE_REPORT_AGE);
-        reports.push_back((now, push));
+        reports.retain(|report| report.is_current(now));
+        reports.push_back(report);
         self.has_move_reports.store(true, Release);
         self.waker.wake_by_ref();
     }
@@ -210,12 +222,12 @@ impl Client {
         self.has_move_reports.load(Acquire)
     }
 
-    pub fn take_move_report(&self, now: Time) -> Option<Vec<u8>> {
+    pub fn take_move_report(&self, now: Time) -> Option<Arc<MoveReport>> {
         let mut reports = self.move_reports.lock();
-        reports.retain(|report| now < report.0 + MAX_MOVE_REPORT_AGE);
+        reports.retain(|report| report.is_current(now));
         let report = reports.pop_front();
         self.has_move_reports.store(!reports.is_empty(), Release);
-        report.map(|report| report.1)
+        report
     }
 
     #[inline]

@@ -12,9 +12,8 @@ use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::{Mutex, RwLock};
 use tercet_cluster::{ComputeNode, Topology};
 use tercet_log::Time;
-
-/// A node that resumes has read the requests and connections of its pause within this time.
-pub(crate) const BACKLOG_DURATION: Duration = Duration::from_secs(1);
+use tercet_pipeline::BACKLOG_DURATION;
+use tokio::time::Instant;
 
 /// What peers have shown a node that hears from no controller.
 #[derive(Default)]
@@ -44,6 +43,11 @@ pub(crate) struct Continuity {
     pub peer_map: PeerMap,
     /// When a failed node's slots last got new owners.
     pub takeover_time: AtomicCell<Option<Time>>,
+    /// The current topology, if this node has reported all its handoffs, and the earliest time for
+    /// another report.
+    pub reported_topology: Mutex<Option<(Arc<Topology>, Instant)>>,
+    /// The node has handed its slots off, and exits once no client needs it.
+    pub is_stopping: AtomicBool,
 }
 
 impl Continuity {

@@ -27,7 +27,7 @@ use tercet_net::{Connection, Network, Service};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
-pub(crate) use self::continuity::{BACKLOG_DURATION, Continuity};
+pub(crate) use self::continuity::Continuity;
 
 /// A slot can move again while its commands are in a tunnel.
 pub(crate) const MAX_HOP_COUNT: u8 = 3;

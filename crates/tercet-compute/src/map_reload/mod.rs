@@ -16,7 +16,7 @@ use tercet_pipeline::{STACK_EXCHANGE_CHANNEL, SelfRedirectRetry};
 use tercet_resp::{Protocol, ReplyWriter};
 use tokio::time::{sleep, timeout};
 
-pub(crate) use self::handoffs::announce_handoffs;
+pub(crate) use self::handoffs::{announce_handoffs, make_missed_report};
 pub(crate) use self::peer_map::{follow_peer_maps, serve_topology_query};
 pub(crate) use self::stale_map::{
     check_map_request, detect_stale_map, find_fallback_redirect, lacks_lease,
@@ -49,9 +49,9 @@ pub(crate) async fn announce_takeovers(node: &'static Node) {
             _ = timeout(CLAIM_TIMEOUT, topologies.wait_for(|new| new.is_fully_claimed())).await;
             sleep(PROPAGATION_DELAY).await;
             current = topologies.borrow_and_update().clone();
-            if let Some(push) =
-                encode_push(0, &find_takeovers(&previous, &current), &previous, &current)
-            {
+            let (sequence_number, moves) =
+                (make_sequence_number(&current, 0), find_takeovers(&previous, &current));
+            if let Some(push) = encode_push(sequence_number, &moves, &previous, &current) {
                 report_takeovers(node, &previous, &push);
             }
         }
@@ -124,10 +124,14 @@ fn send_push(client: &Client, push: &[u8]) {
     });
 }
 
-/// `SMIGRATED sequence [[source destination slots] ...]`. Clients handle each sequence number once,
-/// whichever node sends it.
+/// Clients handle each sequence number once, whichever node sends it.
+fn make_sequence_number(topology: &Topology, source_number: u16) -> i64 {
+    (topology.version as i64) << u16::BITS | i64::from(source_number)
+}
+
+/// `SMIGRATED sequence [[source destination slots] ...]`.
 fn encode_push(
-    source_number: u16,
+    sequence_number: i64,
     moves: &Moves,
     previous: &Topology,
     current: &Topology,
@@ -139,7 +143,7 @@ fn encode_push(
     let mut writer = ReplyWriter::new(&mut encoded, Protocol::Resp3);
     writer.write_push_header(3);
     writer.write_bulk("SMIGRATED");
-    writer.write_integer((current.version as i64) << u16::BITS | i64::from(source_number));
+    writer.write_integer(sequence_number);
     writer.write_array_header(moves.len());
     for ((source, destination), ranges) in moves {
         writer.write_array_header(3);

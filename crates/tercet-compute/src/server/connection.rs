@@ -22,6 +22,8 @@ const MAX_UNDIVIDED_BYTES: usize = 1 << 20;
 /// Input for a closed socket causes a reset. The client can then lose its last replies, and repeat
 /// their writes. So the socket stays open until the client closes it, or for this long.
 const LINGER_TIMEOUT: Duration = Duration::from_millis(500);
+/// The same, for a client that may be suspended in the middle of a pipeline.
+const LONG_LINGER_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub(super) enum TurnEnd {
     /// The next turn needs a readiness event or a wake-up.
@@ -131,6 +133,8 @@ impl Connection {
             } else if session.poll_input_space() {
                 return Ok(TurnEnd::Yield);
             }
+        } else {
+            session.handle_input_drained();
         }
         Ok(TurnEnd::Wait)
     }
@@ -138,13 +142,15 @@ impl Connection {
     /// Must be polled with the session's waker.
     pub async fn close(mut self: Box<Self>) {
         let is_killed = self.session.is_killed();
+        let linger_timeout =
+            if self.session.must_avoid_reset() { LONG_LINGER_TIMEOUT } else { LINGER_TIMEOUT };
         self.transport.shut_down();
         self.session.close().await;
         let Self { transport, session, _count_guard, .. } = *self;
         drop(session);
         if !is_killed {
             let discard = poll_fn(|context| transport.poll_end_of_input(context.waker()));
-            _ = timeout(LINGER_TIMEOUT, discard).await;
+            _ = timeout(linger_timeout, discard).await;
         }
     }
 }

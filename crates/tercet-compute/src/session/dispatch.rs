@@ -106,7 +106,7 @@ impl Batch {
             }
             _ => error,
         })?;
-        replies.late_refusals.follows_write = state.written_slot.is_some();
+        replies.late_refusals.follows_write = state.follows_write();
         match (spec.handler, slot) {
             (Handler::Server(Multi), _)
                 if state.transaction.is_none() && self.can_execute_inline(state, false) =>
@@ -205,7 +205,7 @@ impl Batch {
             }
             _ => spec.get_slot(arguments).or_else(|_| state.admit_cross_slot_command(spec))?,
         };
-        slot.inspect(|&slot| state.record_request_slot(slot));
+        slot.inspect(|&slot| state.executed_writes.record_request(slot));
         if let Some(slot) = slot
             && state.refusals.is_active()
             && !state.defers_refusal(spec, slot)

@@ -10,7 +10,7 @@ use tercet_commands::{
     resolve_command,
 };
 use tercet_log::{NodeId, Slot, Time};
-use tercet_pipeline::{PipelineRetry, Policy};
+use tercet_pipeline::{PipelineRetry, Policy, SentReports};
 use tercet_resp::{Protocol, RequestParser, encode_request};
 
 use super::forwarded_pipeline::ForwardedPipeline;
@@ -20,7 +20,8 @@ use super::{BatchEnd, ReplyMode, Session, SessionState, SlotScope};
 use crate::acl::User;
 use crate::clients::Client;
 use crate::execution::make_unserved_error;
-use crate::forwarding::{BACKLOG_DURATION, MAX_HOP_COUNT, Request};
+use crate::forwarding::{MAX_HOP_COUNT, Request};
+use crate::map_reload::make_missed_report;
 use crate::replication::{ClockReading, read_time};
 use crate::slots::{Access, AdmissionError};
 
@@ -56,6 +57,7 @@ pub(super) struct Forwarding {
     pub is_pipeline_forwarded: bool,
     /// Only `is_pipeline_forwarded` has prevented a redirect.
     pub is_redirect_due: bool,
+    pub sent_reports: SentReports,
 }
 
 impl Forwarding {
@@ -168,7 +170,10 @@ impl SessionState {
             return Some(Policy::WatchedSlots);
         }
         let profile = self.client.get_profile();
-        if profile.may_inspect_listed_keys && read_time() <= self.forwarding.inspection_deadline {
+        if profile.may_inspect_listed_keys
+            && read_time() <= self.forwarding.inspection_deadline
+            && !self.would_repeat_write(true)
+        {
             return Some(Policy::ListedKeys);
         }
         profile.forwarding
@@ -182,11 +187,8 @@ impl SessionState {
         self.forwarding.blocking_slots.contains(&slot)
             && self.client.get_profile().fails_requests_on_map_reload
             && is_leaving(self.node)
-            && self.watches.is_none()
-            && self
-                .find_policy()
-                .and_then(|policy| policy.apply_absence(self.get_absence(slot)))
-                .is_some()
+            && self.find_policy() == Some(Policy::UntilNotified)
+            && self.awaits_report(slot)
             && find_command(b"asking").is_some_and(is_permitted)
     }
 
@@ -194,13 +196,11 @@ impl SessionState {
     pub(super) fn find_policy(&self) -> Option<Policy> {
         let policy = match self.forwarding.hop_count {
             0 => self.find_client_policy()?,
-            1..MAX_HOP_COUNT => Policy::Temporary(Duration::MAX),
+            1..MAX_HOP_COUNT => Policy::Everything,
             _ => return None,
         };
-        // Commands that waited for a slot until it was lost have held up later ones.
-        let loss_time = self.node.slots.last_loss_time.load();
         let is_current = self.node.continuity.are_requests_recent(read_time())
-            && (loss_time == Time(0) || self.client.creation_time > loss_time + BACKLOG_DURATION);
+            && !self.backlog.may_predate_loss(self.node.slots.last_loss_time.load());
         let is_stateless = self.tracking.is_none()
             && self.reply_mode == ReplyMode::On
             && !self.is_no_touch
@@ -215,30 +215,61 @@ impl SessionState {
         let is_covered = match (policy, &self.watches) {
             (Policy::ListedKeys, _) => self.node.slot_history.was_owned_since(slot, 0),
             (_, Some(watches)) => watches.contains_slot(slot),
+            (Policy::UntilNotified, _) => {
+                self.forwarding.is_pipeline_forwarded || self.awaits_report(slot)
+            }
+            (Policy::AfterWrite, _) => self.needs_write_forwarding(slot),
             _ => true,
         };
         if !is_covered {
             return None;
         }
-        let is_extended =
-            matches!(policy, Policy::Temporary(_)) && self.forwarding.is_pipeline_forwarded;
-        policy.apply_absence(if is_extended { Duration::ZERO } else { self.get_absence(slot) })
+        policy.apply_absence(read_time().duration_since(self.get_departure_time(slot)))
     }
 
-    /// The time since this node last served `slot`.
-    fn get_absence(&self, slot: Slot) -> Duration {
+    fn needs_write_forwarding(&self, slot: Slot) -> bool {
+        self.executed_writes.needs_forwarding(self.client.get_profile(), slot)
+    }
+
+    /// When this node last served `slot`, or `Time(0)` if it never has.
+    fn get_departure_time(&self, slot: Slot) -> Time {
         match self.node.slots.try_admit_without_lease(slot, Access::Read, Waker::noop()) {
-            Err(AdmissionError::NotServed { since: Some(since) }) => {
-                read_time().duration_since(since)
-            }
-            _ => Duration::ZERO,
+            Err(AdmissionError::NotServed { since: Some(since) }) => since,
+            _ => read_time(),
+        }
+    }
+
+    /// Whether SMIGRATED can still teach the client the owner of `slot`.
+    fn awaits_report(&self, slot: Slot) -> bool {
+        let departure_time = self.get_departure_time(slot);
+        departure_time != Time(0)
+            && !self.forwarding.sent_reports.is_report_ignored(slot, departure_time, read_time())
+    }
+
+    /// Call for a request that gets no MOVED. Queues SMIGRATED if the connection has missed it.
+    fn request_report(&mut self, slot: Slot) {
+        if self.client.get_profile().forwarding != Some(Policy::UntilNotified) {
+            return;
+        }
+        let departure_time = self.get_departure_time(slot);
+        if self.forwarding.sent_reports.record_request(slot, departure_time, read_time())
+            && departure_time != Time(0)
+            && !self.client.has_move_reports()
+            && let Some(report) = make_missed_report(self.node, slot)
+        {
+            self.client.queue_move_report(report);
         }
     }
 
     /// Whether the commands of a transaction are queued although `slot` has moved.
     pub fn may_forward_transaction(&self, slot: Slot) -> bool {
         match self.find_slot_policy(slot) {
-            Some(Policy::Transactions | Policy::Temporary(_)) => true,
+            Some(
+                Policy::Transactions
+                | Policy::Everything
+                | Policy::UntilNotified
+                | Policy::AfterWrite,
+            ) => true,
             Some(Policy::MultiSlotPipelines) => self.forwarding.is_pipeline_forwarded,
             _ => false,
         }
@@ -272,8 +303,10 @@ impl SessionState {
             return Route::Local;
         };
         if self.find_slot_policy(slot).is_none_or(|policy| !policy.covers_command(spec)) {
-            Route::Local
-        } else if !is_exec && !self.is_forwardable(spec) {
+            return Route::Local;
+        }
+        self.request_report(slot);
+        if !is_exec && !self.is_forwardable(spec) {
             self.forwarding.record_redirect(slot);
             Route::Local
         } else if self.must_await_handoff(slot, arrival) {
@@ -310,11 +343,7 @@ impl SessionState {
             return self.take_transaction_pipeline(request_length, &input[request_length..]);
         }
         let (spec, slot, _) = iter_requests(input).next().expect("the request has a slot");
-        // The rest of an ioredis pipeline may use other slots, which would be forwarded.
-        let starts_pipeline = is_first
-            && !self.forwarding.is_pipeline_forwarded
-            && self.client.get_profile().pipeline_retry != PipelineRetry::WholeIfErrorsAreEqual;
-        if self.would_split_pipeline(slot, &input[request_length..], starts_pipeline) {
+        if self.would_split_pipeline(slot, &input[request_length..]) {
             return Decision::Redirect(self.redirect_slot(slot));
         }
         let (input, now) = (&input[..input.len().min(MAX_INLINE_COST)], read_time());
@@ -354,9 +383,9 @@ impl SessionState {
     }
 
     /// Whether one of the next requests for `slot` will be redirected, and the client needs the same
-    /// for the current one. If `is_first`, that is harmless, so input that is not known counts too.
-    fn would_split_pipeline(&self, slot: Slot, mut later_input: &[u8], is_first: bool) -> bool {
-        if !self.client.get_profile().repeats_whole_pipelines() {
+    /// for the current one.
+    fn would_split_pipeline(&self, slot: Slot, mut later_input: &[u8]) -> bool {
+        if self.client.get_profile().pipeline_retry != PipelineRetry::WholeIfErrorsAreEqual {
             return false;
         }
         let (mut parser, mut transaction_bytes) = (RequestParser::default(), None);
@@ -383,7 +412,7 @@ impl SessionState {
                 _ => {}
             }
         }
-        !later_input.is_empty() && (is_first || parser.get_required_length() > MAX_INLINE_COST)
+        !later_input.is_empty() && parser.get_required_length() > MAX_INLINE_COST
     }
 
     /// Refuses the rest of the pipeline's commands for `slot`, and stops forwarding them.
@@ -399,7 +428,7 @@ impl SessionState {
         let (topology, own_id) = (self.node.controller.get_topology(), self.node.ownership.node_id);
         // All commands for one slot must take one tunnel, even if the slot moves meanwhile.
         let mut owners = HashMap::default();
-        // `Transactions` has just been `Temporary` for this slot.
+        // `Transactions` has just been `Everything` for this slot.
         let policy = self.find_policy().filter(|&policy| policy != Policy::Transactions);
         let (mut requests, mut has_new_script) = (Vec::<(NodeId, _, _, _)>::new(), false);
         for (spec, slot, length) in iter_requests(input).take(MAX_COMMAND_COUNT) {
@@ -419,6 +448,8 @@ impl SessionState {
                         && policy.is_none_or(|policy| policy.covers_command(spec))
                         && (is_data_command
                             || requests.iter().all(|request| request.0 == owner))
+                        && (policy != Some(Policy::AfterWrite)
+                            || self.needs_write_forwarding(slot))
                         && !is_late_publish
                         && !self.refusals.contains(SlotScope::One(slot))
                         && !self.forwarding.is_retry_pending(slot) =>
@@ -453,8 +484,7 @@ impl SessionState {
         let (commands, is_write) = (transaction.commands, transaction.access != Access::Read);
         let topology = self.node.controller.get_topology();
         let owner = self.node.find_owner(&topology, slot);
-        let Some(owner) = owner.filter(|_| !self.would_split_pipeline(slot, later_input, false))
-        else {
+        let Some(owner) = owner.filter(|_| !self.would_split_pipeline(slot, later_input)) else {
             return Decision::Redirect(self.redirect_slot(slot));
         };
         self.forwarding.is_redirect_due |=
@@ -487,9 +517,11 @@ impl Session {
         match state.decide_forwarding(input, request_length, is_first) {
             Decision::Forward(pipeline, length) => {
                 state.forwarding.is_pipeline_forwarded = true;
-                state.forwarding.is_redirect_due |= state.find_policy().is_some_and(|policy| {
-                    policy.apply_absence(state.get_absence(pipeline.get_first_slot())).is_none()
-                });
+                let profile = state.client.get_profile();
+                state.forwarding.is_redirect_due |= profile.forwarding
+                    == Some(Policy::UntilNotified)
+                    && !state.awaits_report(pipeline.get_first_slot());
+                state.executed_writes.record_forwarding(profile, read_time());
                 (state.arrival, state.operation_scope) = (self.arrival, None);
                 self.memory_account.set_operation_bytes(length);
                 self.operation = Some(pipeline.start(state));

@@ -16,12 +16,12 @@ use tercet_cluster::{ComputeNode, Topology};
 use tercet_commands::CommandError;
 use tercet_log::{NodeId, Slot};
 use tercet_net::{Connection, Receiver};
+use tercet_pipeline::make_partial_pipeline_error;
 use tercet_resp::{Protocol, ReplyScanner, ReplyWriter};
 use tokio::time::{sleep, timeout};
 
 use super::operation::{Completion, Operation};
 use super::parking::{PARK_TIMEOUT, RETRY_INTERVAL, expects_redirects, make_disconnection_error};
-use super::partial_pipeline::make_partial_pipeline_error;
 use super::{SessionState, SlotScope};
 use crate::forwarding::{Request, SILENCE_TIMEOUT, Tunnel};
 use crate::replication::read_clocks;
@@ -115,7 +115,7 @@ impl ForwardedPipeline {
         let merge_replies = async {
             for command in &self.commands {
                 state.limit_held_replies(&mut replies).await;
-                state.record_request_slot(command.slot);
+                state.executed_writes.record_request(command.slot);
                 let Some(input) = inputs.get_mut(&command.owner) else {
                     let error = state.redirect_slot(command.slot);
                     let writer = &mut ReplyWriter::new(&mut replies, state.protocol);
@@ -131,6 +131,7 @@ impl ForwardedPipeline {
                 state.inspect_reply(command, &replies[offset..]);
                 let reply = &replies[offset..];
                 if is_refusal(reply) && state.would_repeat_write(reply.starts_with(b"-MOVED ")) {
+                    state.record_withheld_error(false);
                     replies.truncate(offset);
                     make_partial_pipeline_error()
                         .write_to(&mut ReplyWriter::new(&mut replies, state.protocol));
@@ -311,7 +312,7 @@ impl SessionState {
     fn inspect_reply(&mut self, command: &Command, reply: &[u8]) {
         let slot = command.slot;
         if command.is_write && !is_refusal(reply) {
-            self.written_slot = Some(slot);
+            self.executed_writes.record_write(slot);
         }
         if let Some(source) = command.script.as_ref().filter(|_| !reply.starts_with(b"-")) {
             self.cache_forwarded_script(source);

@@ -121,7 +121,7 @@ impl Batch {
             None
         });
         if dependency.as_ref().is_some_and(|dependency| dependency.is_write) {
-            state.written_slot = Some(slot);
+            state.executed_writes.record_write(slot);
         }
         // A read that waits for a commit can still be refused together with an earlier one.
         if dependency.as_ref().is_none_or(|dependency| dependency.is_write) {

@@ -166,6 +166,12 @@ impl Session {
     #[inline]
     fn record_arrival(&mut self, received: &[u8]) -> ClockReading {
         self.arrival = read_clocks();
+        if let Some(state) = &mut self.state {
+            state.backlog.record_read(self.arrival.monotonic);
+            if self.input.is_empty() && self.replies.is_empty() {
+                state.executed_writes.record_round_trip();
+            }
+        }
         self.later_input_length = self.later_input_length.saturating_add(received.len());
         self.client.activity.last_input_ns.set(self.arrival.monotonic.0);
         self.worker.statistics.add(Total::Reads, 1);
@@ -173,6 +179,14 @@ impl Session {
         self.client.activity.input_bytes.add(received.len() as u64);
         self.client.activity.transferred_bytes.add(received.len() as u64);
         self.arrival
+    }
+
+    /// Call at the end of a turn if the socket is empty.
+    #[inline]
+    pub fn handle_input_drained(&mut self) {
+        if let (Some(state), BatchEnd::InputExhausted) = (&mut self.state, self.batch_end) {
+            state.backlog.handle_input_drained();
+        }
     }
 
     /// Takes the bytes just `received`, if any, and executes commands for one time slice.
@@ -190,7 +204,6 @@ impl Session {
         self.report_executed_retry();
         if let Some(state) = &mut self.state {
             self.client.activity.has_watches.store(state.watches.is_some(), Relaxed);
-            state.written_slot.take_if(|_| self.input.is_empty());
         }
         if self.can_take_messages() {
             self.replies.append_buffer(self.client.take_messages());

@@ -66,7 +66,7 @@ pub(super) fn start(
             state.forwarding.record_scan();
         }
         if let Some(dependency) = dependency.as_ref().filter(|dependency| dependency.is_write) {
-            state.written_slot = Some(dependency.log.slot());
+            state.executed_writes.record_write(dependency.log.slot());
         }
         if let Some(scope) = write_scope {
             state.refusals.record_write_reply(scope);

@@ -94,7 +94,9 @@ impl PipelineEnd {
 impl SessionState {
     #[inline]
     fn awaits_pipeline_end(&self) -> bool {
-        self.refusals.is_active() || self.forwarding.is_pipeline_forwarded
+        self.refusals.is_active()
+            || self.forwarding.is_pipeline_forwarded
+            || self.executed_writes.is_active()
     }
 }
 
@@ -139,7 +141,9 @@ impl Session {
         let gap = end.drain_time.duration_since(arrival);
         let mut is_last_byte_withheld = false;
         if let Some(state) = &mut self.state {
-            let is_requested = state.forwarding.is_redirect_due || self.client.has_move_reports();
+            let is_requested = state.forwarding.is_redirect_due
+                || self.client.has_move_reports()
+                || state.must_end_written_pipeline();
             end.request_time = is_requested.then(|| end.request_time.unwrap_or(now));
             end.withhold_redirect(state, arrival);
             if state.take_outdated_refusal() {
@@ -179,10 +183,12 @@ impl Session {
                 if has_ended {
                     (state.refusals, end.barrier, end.request_time) = Default::default();
                     state.forwarding.handle_pipeline_end();
-                    if let Some(push) = self.client.take_move_report(now)
+                    state.end_written_pipeline(arrival, now);
+                    if let Some(report) = self.client.take_move_report(now)
+                        && state.forwarding.sent_reports.try_record_report(&report.slots, now)
                         && state.protocol == Protocol::Resp3
                     {
-                        self.replies.append_reply(push, None, false);
+                        self.replies.append_reply(report.push.clone(), None, false);
                     }
                 } else {
                     let unsent_bytes = self.replies.get_unsent_length() as u64;

@@ -282,10 +282,8 @@ impl SessionState {
     /// The reply to the current request, which `cause` has refused.
     #[cold]
     pub fn choose_error(&self, cause: &CommandError) -> CommandError {
-        let is_exec =
-            |spec: &CommandSpec| matches!(spec.handler, Handler::Server(ServerCommand::Exec));
         let context = RefusalContext {
-            follows_write: self.written_slot.is_some(),
+            follows_write: self.follows_write(),
             is_transaction: self.transaction.is_some()
                 || self.client.find_last_command().is_some_and(is_exec),
             is_target_down: is_target_down(self.node, cause),
@@ -293,6 +291,10 @@ impl SessionState {
         };
         self.client.get_profile().choose_error(cause, context)
     }
+}
+
+pub(super) fn is_exec(spec: &CommandSpec) -> bool {
+    matches!(spec.handler, Handler::Server(ServerCommand::Exec))
 }
 
 /// Whether `error` is a redirect that names a failed node.

@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec, Handler};
 use tercet_log::{Slot, Time};
+use tercet_pipeline::{Backlog, ExecutedWrites};
 use tercet_resp::{Protocol, ReplyWriter};
 
 use super::forward::Forwarding;
 use super::lost_watch::WatchHistory;
 use super::memory_account::MemoryAccount;
 use super::redirect_loop::RepeatedRedirects;
-use super::refusals::{Refusals, SlotScope};
+use super::refusals::{Refusals, SlotScope, is_exec};
 use super::reroute::Reroute;
 use super::retry_order::ExpectedRetries;
 use super::self_redirect::Replacement;
@@ -94,8 +95,8 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub(super) repeated_redirects: RepeatedRedirects,
     /// A write got UNKNOWNOUTCOME since the last WAIT.
     pub has_unknown_outcome: bool,
-    /// The slot of the latest requests, if one of them has written and more input was waiting.
-    pub(super) written_slot: Option<Slot>,
+    pub(super) executed_writes: ExecutedWrites,
+    pub(super) backlog: Backlog,
 }
 
 impl SessionState {
@@ -108,6 +109,7 @@ impl SessionState {
 
     pub(super) fn new(worker: &'static Worker, client: Arc<Client>) -> Self {
         let metadata = worker.node.metadata.get_current();
+        let backlog = Backlog::new(client.creation_time);
         let mut state = Self {
             node: worker.node,
             worker,
@@ -146,7 +148,8 @@ impl SessionState {
             expected_retries: None,
             repeated_redirects: RepeatedRedirects::default(),
             has_unknown_outcome: false,
-            written_slot: None,
+            executed_writes: ExecutedWrites::default(),
+            backlog,
         };
         state.reset_user();
         state
@@ -331,16 +334,24 @@ impl SessionState {
         }
     }
 
-    /// Writes the error of a command that was not executed.
+    /// Writes the error of a command that was not executed. With `spec`, no later command may have
+    /// started, since the connection can be closed instead.
     #[cold]
     pub fn write_rejection(
-        &self,
+        &mut self,
         spec: Option<&CommandSpec>,
         error: &CommandError,
         reply: &mut ReplyWriter,
     ) {
         let offset = reply.get_offset();
-        self.choose_error(error).write_to(reply);
+        let chosen_error = self.choose_error(error);
+        if error.is_retryable()
+            && self.would_repeat_write(matches!(error, CommandError::Moved { .. }))
+            && self.record_withheld_error(spec.is_some_and(|spec| !is_exec(spec)))
+        {
+            return;
+        }
+        chosen_error.write_to(reply);
         self.worker.statistics.record_error(&reply.buffer[offset..]);
         if let Some(spec) = spec {
             self.worker.statistics.commands[spec.index].rejection_count.add(1);

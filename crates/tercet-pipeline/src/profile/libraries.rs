@@ -70,6 +70,7 @@ const CONFORMING: ClientProfile = ClientProfile {
     shard_subscriber: ShardSubscriber::Owner,
     repeats_pipeline_after_first_error: false,
     repeats_writes_after_cluster_down: false,
+    reconnects_between_calls: false,
     scatters_retries: false,
     stays_after_cluster_down: false,
     asks_same_node_for_map: false,
@@ -88,7 +89,7 @@ const CONFORMING: ClientProfile = ClientProfile {
 /// A library whose name is not in the table. Several known ones repeat a whole pipeline, so this may.
 const UNKNOWN: ClientProfile = ClientProfile {
     pipeline_retry: PipelineRetry::WholeAfterAnyRefusal,
-    forwarding: Some(Policy::WHOLE_PIPELINES),
+    forwarding: Some(Policy::AfterWrite),
     ..CONFORMING
 };
 
@@ -180,12 +181,12 @@ const NODE_REDIS: ClientProfile = ClientProfile {
 
 const NODE_REDIS_4: ClientProfile = ClientProfile {
     pipeline_retry: PipelineRetry::WholeAfterRedirect,
-    forwarding: Some(Policy::WHOLE_PIPELINES),
+    forwarding: Some(Policy::AfterWrite),
     ..NODE_REDIS
 };
 
 const NODE_REDIS_WITH_PUSHES: ClientProfile = ClientProfile {
-    forwarding: Some(Policy::UNTIL_NOTIFIED),
+    forwarding: Some(Policy::UntilNotified),
     // SMIGRATED moves them. `sunsubscribe` makes it destroy the commands in flight to a drained node.
     move_policy: MovePolicy::Keep,
     ..NODE_REDIS
@@ -201,15 +202,18 @@ const REDIS_PY: ClientProfile = ClientProfile {
 const REDIS_PY_6: ClientProfile =
     ClientProfile { shard_subscriber: ShardSubscriber::AnyNode, ..REDIS_PY };
 
-/// It repeats a whole pipeline after MOVED, but libraries that retry correctly look the same. So it is
-/// forwarded, and gets no error in place of a redirect.
-const REDIS_RB_4: ClientProfile =
-    ClientProfile { forwarding: Some(Policy::WHOLE_PIPELINES), ..UNNAMED };
+/// Libraries that repeat only the redirected requests look the same.
+const REDIS_RB_4: ClientProfile = ClientProfile {
+    pipeline_retry: PipelineRetry::WholeAfterRedirect,
+    forwarding: Some(Policy::AfterWrite),
+    reconnects_between_calls: true,
+    ..UNNAMED
+};
 
 /// It follows a self-redirect, but stops all its requests if it then asks a silent node for the map.
 const REDIS_RS: ClientProfile = ClientProfile {
     pipeline_retry: PipelineRetry::WholeAfterAnyRefusal,
-    forwarding: Some(Policy::WHOLE_PIPELINES),
+    forwarding: Some(Policy::AfterWrite),
     unconfirmed_error: UnconfirmedError::RedirectIfIdle(IDLE_TIME),
     move_policy: MovePolicy::CloseIfOnlySubscribing,
     ..CONFORMING

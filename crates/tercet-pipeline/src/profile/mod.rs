@@ -14,7 +14,7 @@ use crate::Policy;
 pub enum PipelineRetry {
     /// At most the refused requests.
     RefusedRequests,
-    /// The whole pipeline, after MOVED.
+    /// The whole pipeline, which may use any slots, if its first error is MOVED.
     WholeAfterRedirect,
     /// The whole pipeline, which has one slot, after any retryable error.
     WholeAfterAnyRefusal,
@@ -97,6 +97,9 @@ pub struct ClientProfile {
     /// After CLUSTERDOWN in a pipeline it repeats writes that have or may have taken effect, also on
     /// other nodes. After TRYAGAIN it repeats only the refused requests.
     pub repeats_writes_after_cluster_down: bool,
+    /// If its connection closes, it repeats a command or pipeline of which it has read no reply, and
+    /// fails any other.
+    pub reconnects_between_calls: bool,
     /// After TRYAGAIN, or a MOVED that names a failed node, it sends each request to a random node.
     pub scatters_retries: bool,
     /// After CLUSTERDOWN it asks no other node for the map, and would stay in a partitioned zone.
@@ -131,6 +134,11 @@ impl ClientProfile {
     pub fn repeats_whole_pipelines(&self) -> bool {
         use PipelineRetry::*;
         matches!(self.pipeline_retry, WholeAfterAnyRefusal | WholeIfErrorsAreEqual)
+    }
+
+    /// Whether a request for another slot proves that a pipeline has ended.
+    pub fn has_single_slot_pipelines(&self) -> bool {
+        self.pipeline_retry == PipelineRetry::WholeAfterAnyRefusal
     }
 
     /// Whether a retryable error makes the library repeat the executed writes of the same pipeline.

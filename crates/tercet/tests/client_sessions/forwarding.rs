@@ -1,5 +1,7 @@
 //! A node executes commands on their owner for libraries that cannot follow MOVED.
 
+mod end;
+
 use std::time::{Duration, Instant};
 
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, KnownLimits, Node, Role, wait_until};

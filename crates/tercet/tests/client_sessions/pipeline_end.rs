@@ -288,7 +288,7 @@ fn redis_rs_pipeline_is_executed_or_redirected_as_a_whole() {
             }
         }
     });
-    drain_owner(&cluster, "a");
+    cluster.terminate(cluster.find_owner("a"));
     let replies = requests.join().unwrap();
     assert!(replies.iter().skip(1).step_by(2).all(Option::is_none), "{replies:?}");
 }
@@ -516,7 +516,7 @@ fn blocked_node_redis_client_keeps_its_map_in_a_drain_if_it_may_send_asking() {
     }
 }
 
-fn connect_as_node_redis(cluster: &Cluster) -> Client {
+pub fn connect_as_node_redis(cluster: &Cluster) -> Client {
     let mut client = connect_as(cluster, "node-redis", "6.4.0");
     client.call("HELLO 3");
     client.assert_replies("CLIENT MAINT_NOTIFICATIONS ON", "+OK");
@@ -563,12 +563,13 @@ fn pipelines_of_redis_rb_and_node_redis_4_are_not_redirected_in_part() {
     }
 }
 
-/// It may be a library that repeats only the redirected commands.
+/// It may be redis-rb 4, which would repeat the write.
 #[test]
-fn unnamed_client_gets_moved_behind_an_executed_write() {
+fn unnamed_client_gets_no_redirect_behind_an_executed_write() {
     let cluster = Cluster::start();
     let mut client = Client::connect_to_owner(&cluster, "a");
     client.assert_replies("incr a\nblpop {a}list 0", "1");
     drain_owner(&cluster, "a");
-    client.assert_received("-MOVED...");
+    client.assert_received("-ERR The command was not executed...");
+    client.wait_for_reply("blpop {a}list 0", "MOVED");
 }
