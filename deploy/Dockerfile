@@ -2,12 +2,14 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .
-RUN cargo build --locked --release --package tercet && strip --strip-debug target/release/tercet
+RUN cargo build --locked --release --package tercet
 
 FROM debian:bookworm-slim
 RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates tini \
     && rm -rf /var/lib/apt/lists \
     && useradd --uid 10001 --home-dir /var/lib/tercet --create-home tercet
+# For the jobs of the Helm chart.
+COPY --from=registry.k8s.io/kubectl:v1.34.3 /bin/kubectl /usr/local/bin/
 COPY --from=build /source/target/release/tercet /usr/local/bin/
 USER 10001
 WORKDIR /var/lib/tercet

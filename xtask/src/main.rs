@@ -33,6 +33,8 @@ enum Task {
     Memcheck,
     /// Test the status page in headless Chromium, which must be on PATH
     Browser,
+    /// Lint the Helm chart, and install and upgrade it with a Kubernetes control plane; needs `ip`
+    Chart,
     /// Build a next release, and test a rolling upgrade to it and a rollback
     Upgrade,
     /// Write added fields and variants to the golden files; see docs/upgrades.md
@@ -91,6 +93,7 @@ fn main() -> anyhow::Result<()> {
             tools::require_program(shell, "chromium", "install your distribution's package")?;
             cmd!(shell, "cargo test --locked --workspace --test controller -- --ignored").run()?;
         }
+        Task::Chart => test_chart(shell)?,
         Task::Upgrade => {
             prepare_tests(shell)?;
             cmd!(shell, "cargo test --locked --workspace --test operations -- --ignored").run()?;
@@ -116,6 +119,17 @@ fn prepare_tests(shell: &Shell) -> anyhow::Result<()> {
     tools::install_test_tools(shell)?;
     // Cargo builds a binary only for its own package's tests, and other packages run it too.
     Ok(cmd!(shell, "cargo build --locked -p tercet").run()?)
+}
+
+fn test_chart(shell: &Shell) -> anyhow::Result<()> {
+    tools::require_program(shell, "ip", "install iproute2")?;
+    tools::install_kubernetes(shell)?;
+    cmd!(shell, "shellcheck deploy/helm/files/rollout.sh").run()?;
+    cmd!(shell, "cargo build --locked -p tercet --target-dir target").run()?;
+    tools::prepend_to_path(shell, shell.current_dir().join("target/debug"))?;
+    // The PID namespace ends every process with the test, and the network namespace has no route out.
+    let namespaces = "--map-root-user --net --mount --pid --mount-proc --kill-child".split(' ');
+    Ok(cmd!(shell, "unshare {namespaces...} python3 -B xtask/chart/main.py").run()?)
 }
 
 fn run_benchmarks(shell: &Shell, arguments: &[String]) -> anyhow::Result<()> {
@@ -173,8 +187,6 @@ fn build_archive(shell: &Shell) -> anyhow::Result<()> {
     let directory = format!("target/dist/{name}");
     shell.remove_path(&directory)?;
     cmd!(shell, "install -D {server} {directory}/bin/tercet").run()?;
-    // Symbols stay, for backtraces.
-    cmd!(shell, "strip --strip-debug {directory}/bin/tercet").run()?;
     let files =
         cmd!(shell, "git ls-files README.md CHANGELOG.md LICENSE docs deploy examples").read()?;
     cmd!(shell, "cp --parents --target-directory {directory}").args(files.lines()).quiet().run()?;

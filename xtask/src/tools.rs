@@ -26,6 +26,18 @@ pub fn install_servers(shell: &Shell, redis_version: &str) -> anyhow::Result<()>
     install_conda_package(shell, "redis-server", redis_version)
 }
 
+pub fn install_kubernetes(shell: &Shell) -> anyhow::Result<()> {
+    install_python_packages(shell)?;
+    let packages = [
+        ("etcd", "3.4"),
+        ("kubernetes-server", "1.34"),
+        ("kubernetes-client", "1.34"),
+        ("kubernetes-helm", "4.2"),
+        ("shellcheck", "0.11"),
+    ];
+    packages.iter().try_for_each(|(name, version)| install_conda_package(shell, name, version))
+}
+
 /// The format of profiles depends on the major version in `llvm_version`.
 pub fn install_llvm_tools(shell: &Shell, llvm_version: &str) -> anyhow::Result<()> {
     install_python_packages(shell)?;
@@ -152,7 +164,7 @@ pub fn require_program(shell: &Shell, name: &str, advice: &str) -> anyhow::Resul
     Ok(())
 }
 
-fn prepend_to_path(shell: &Shell, directory: PathBuf) -> anyhow::Result<()> {
+pub fn prepend_to_path(shell: &Shell, directory: PathBuf) -> anyhow::Result<()> {
     let path =
         env::join_paths([directory].into_iter().chain(env::split_paths(&shell.var("PATH")?)))?;
     shell.set_var("PATH", path);

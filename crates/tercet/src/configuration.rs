@@ -221,25 +221,23 @@ mod tests {
     fn accepts_deployment_files_for_every_role() {
         let root = add_environment_variables(crate::Cli::command());
         root.clone().debug_assert();
-        for platform in ["systemd", "kubernetes"] {
-            let path = format!("{ROOT_DIRECTORY}/deploy/{platform}/tercet.toml");
-            for role in ["compute", "storage", "controller"] {
-                let arguments = ["tercet", role, "--zone", "a", "--config", &path];
-                parse_arguments(&root, arguments.map(OsString::from).into()).unwrap();
-            }
+        let path = format!("{ROOT_DIRECTORY}/deploy/systemd/tercet.toml");
+        for role in ["compute", "storage", "controller"] {
+            let arguments = ["tercet", role, "--zone", "a", "--config", &path];
+            parse_arguments(&root, arguments.map(OsString::from).into()).unwrap();
         }
     }
 
     /// The peak is that of docs/limits.md.
     #[test]
     fn kubernetes_memory_limit_covers_the_peak_of_a_compute_node() {
-        let path = format!("{ROOT_DIRECTORY}/deploy/kubernetes/zone/compute.yaml");
+        let path = format!("{ROOT_DIRECTORY}/deploy/helm/values.yaml");
         let manifest = std::fs::read_to_string(path).unwrap();
         let parse_number = |prefix, unit| -> u64 {
             let rest = manifest.split_once(prefix).expect(prefix).1;
             rest.split_once(unit).expect(unit).0.parse().unwrap()
         };
-        let peak_megabytes = parse_number("TERCET_MAX_MEMORY, value: ", "GB") * 1750 + 150;
+        let peak_megabytes = parse_number("{max-memory: ", "GB") * 1750 + 150;
         assert!(peak_megabytes * 1_000_000 < parse_number("limits: {memory: ", "Gi") << 30);
     }
 

@@ -100,6 +100,7 @@ pub fn run_check_restart(args: ConnectionArgs) -> anyhow::Result<()> {
     run_command(args, async |admin| {
         let status = admin.get_status().await?;
         let reasons = [&status.problems[..], &status.activities].concat().join(" ");
+        let reasons = if reasons.is_empty() { "A move of slots is due." } else { &reasons };
         ensure!(status.is_restart_safe(), "the cluster is not stable yet. {reasons}");
         Ok("One node can be restarted.".to_owned())
     })

@@ -58,7 +58,8 @@ pub fn restart_zone(cluster: &mut Cluster, zone: &str) {
     }
     wait_until("the cluster is healthy and stable", DEFAULT_TIMEOUT, || {
         let status = get_status(cluster);
-        status["condition"] == "healthy" && status["is_stable"] == true
+        let check = cluster.build_command(&["check-restart"]).output().unwrap();
+        status["condition"] == "healthy" && status["is_stable"] == true && check.status.success()
     });
 }
 

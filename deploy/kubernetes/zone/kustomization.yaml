@@ -1,3 +1,0 @@
-apiVersion: kustomize.config.k8s.io/v1beta1
-kind: Kustomization
-resources: [compute.yaml, controller.yaml, storage.yaml]

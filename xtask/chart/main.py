@@ -1,0 +1,204 @@
+"""Installs and upgrades the Helm chart under load. `cargo xtask chart` creates its namespaces."""
+
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+from control_plane import NAMESPACE, TIMEOUT_SECONDS, ControlPlane, Object, wait_until
+from kubelet import Kubelet, create_network
+from redis.cluster import ClusterNode, RedisCluster
+
+CHART = "deploy/helm"
+ZONES = ["a", "b", "c"]
+BASE_VALUES = [
+    "image=registry.example.com/tercet:test",
+    "compute.flags.threads=1",
+    *(f"zones.{zone}.label=zone-{zone}" for zone in ZONES),
+]
+# The limit of a slot's unavailability.
+MAX_WRITE_SECONDS = 10
+
+
+def run_program(*argv: str | Path) -> str:
+    return subprocess.run(argv, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def format_values(values: list[str]) -> list[str]:
+    return [f"--set={value}" for value in BASE_VALUES + values]
+
+
+def build_upgrade_command(values: list[str]) -> list[str]:
+    timeout = f"--timeout={TIMEOUT_SECONDS}s"
+    return ["helm", "upgrade", "--install", "tercet", CHART, timeout, *format_values(values)]
+
+
+def create_infrastructure(api: ControlPlane) -> None:
+    """Each zone has three machines and three volumes."""
+    labels = {"pod-security.kubernetes.io/enforce": "restricted"}
+    api.create_object("/api/v1/namespaces", {"metadata": {"name": NAMESPACE, "labels": labels}})
+    storage_class = {
+        "metadata": {
+            "name": "local",
+            "annotations": {"storageclass.kubernetes.io/is-default-class": "true"},
+        },
+        "provisioner": "kubernetes.io/no-provisioner",
+        "volumeBindingMode": "WaitForFirstConsumer",
+    }
+    api.create_object("/apis/storage.k8s.io/v1/storageclasses", storage_class)
+    for zone in ZONES:
+        zone_key, zone_label = "topology.kubernetes.io/zone", f"zone-{zone}"
+        for name in [f"{zone}1", f"{zone}2", f"{zone}3"]:
+            labels = {"kubernetes.io/hostname": name, zone_key: zone_label}
+            status = {"allocatable": {"cpu": "32", "memory": "128Gi", "pods": "20"}}
+            node: Object = {"metadata": {"name": name, "labels": labels}, "status": status}
+            api.create_object("/api/v1/nodes", node)
+            expression = {"key": zone_key, "operator": "In", "values": [zone_label]}
+            terms = [{"matchExpressions": [expression]}]
+            volume = {
+                "capacity": {"storage": "100Gi"},
+                "accessModes": ["ReadWriteOnce"],
+                "storageClassName": "local",
+                "local": {"path": "/unused"},
+                "nodeAffinity": {"required": {"nodeSelectorTerms": terms}},
+            }
+            body = {"metadata": {"name": name}, "spec": volume}
+            api.create_object("/api/v1/persistentvolumes", body)
+    schema = {"type": "object", "x-kubernetes-preserve-unknown-fields": True}
+    version = {"name": "v1", "served": True, "storage": True, "schema": {"openAPIV3Schema": schema}}
+    definition = {
+        "metadata": {"name": "podmonitors.monitoring.coreos.com"},
+        "spec": {
+            "group": "monitoring.coreos.com",
+            "scope": "Namespaced",
+            "names": {"plural": "podmonitors", "kind": "PodMonitor"},
+            "versions": [version],
+        },
+    }
+    api.create_object("/apis/apiextensions.k8s.io/v1/customresourcedefinitions", definition)
+
+
+def check_optional_parts() -> None:
+    values = [
+        "backup.location=s3://bucket/prefix",
+        "compute.autoscaler.enabled=true",
+        "compute.tlsSecret=tls",
+        "podMonitor.enabled=true",
+        "roleSeparation=preferred",
+    ]
+    run_program("helm", "lint", "--strict", CHART, *format_values(values))
+    manifests = run_program("helm", "template", "second", CHART, *format_values(values))
+    # This also fails for a warning, such as a violation of the namespace's security standard.
+    flags = ["--dry-run=server", "--validate=strict", "--warnings-as-errors", "--filename=-"]
+    command = ["kubectl", "apply", *flags]
+    subprocess.run(command, input=manifests.encode(), check=True, stdout=subprocess.DEVNULL)
+
+
+class Workload(threading.Thread):
+    """Increments counters with redis-py, and checks each result and how long it took."""
+
+    def __init__(self, kubelet: Kubelet, password: str) -> None:
+        super().__init__(daemon=True)
+        pods = [pod for pod in list(kubelet.pods.values()) if pod.role == "compute"]
+        nodes = [ClusterNode(pod.address, 6379) for pod in pods]
+        self.client = RedisCluster(startup_nodes=nodes, password=password, socket_timeout=2)
+        self.round_count = 0
+
+    def run(self) -> None:
+        while True:
+            for index in range(64):
+                start_time = time.monotonic()
+                assert self.client.incr(f"counter:{index}") == self.round_count + 1
+                assert time.monotonic() - start_time < MAX_WRITE_SECONDS
+                time.sleep(0.002)
+            self.round_count += 1
+
+    def check_progress(self) -> None:
+        expected = self.round_count + 2
+        wait_until("more writes", lambda: self.round_count >= expected or not self.is_alive())
+        assert self.is_alive(), "the workload has failed"
+
+
+def get_storage_states(credentials: Path) -> dict[str, str]:
+    controllers = ",".join(f"tercet-controller-{zone}-0.tercet-nodes:7100" for zone in ZONES)
+    flags = ["--json", f"--controllers={controllers}", f"--credentials={credentials}"]
+    status = json.loads(run_program("tercet", "status", *flags))
+    assert status["condition"] == "healthy", status["problems"]
+    return {node["address"].split(".")[0]: node["state"] for node in status["storage_nodes"]}
+
+
+def run_scenario(directory: Path) -> None:
+    create_network()
+    api = ControlPlane(directory)
+    os.environ.update(KUBECONFIG=str(api.kubeconfig_path), HOME=str(directory))
+    api.start_processes()
+    create_infrastructure(api)
+    credentials = directory / "credentials"
+    run_program("tercet", "create-credentials", credentials)
+    secret = ["secret", "generic", "tercet-credentials", f"--from-file={credentials}"]
+    run_program("kubectl", "create", *secret)
+    kubelet = Kubelet(api)
+
+    print_step("Installing, with two storage nodes in two zones")
+    run_program(*build_upgrade_command(["zones.a.storageCount=2", "zones.b.storageCount=2"]))
+    check_optional_parts()
+    machines = [
+        {
+            pod.definition["spec"]["nodeName"]
+            for pod in list(kubelet.pods.values())
+            if pod.role == role
+        }
+        for role in ("compute", "storage")
+    ]
+    assert len(machines[1]) == 5 and machines[0].isdisjoint(machines[1]), machines
+    workload = Workload(kubelet, (credentials / "password").read_text().strip())
+    workload.start()
+
+    print_step("Lowering both counts, and changing the image")
+    values = ["image=registry.example.com/tercet:next"]
+    run_program(*build_upgrade_command(values))
+    workload.check_progress()
+    removed_pods = ["tercet-storage-a-1", "tercet-storage-b-1"]
+    states = get_storage_states(credentials)
+    assert [states[name] for name in removed_pods] == ["drained"] * 2, states
+    restarts = [stop for stop in kubelet.stops if stop[0] not in removed_pods]
+    assert len(restarts) == 9 and not any(others for _, others in restarts), kubelet.stops
+
+    print_step("Applying a flag with which no storage node starts")
+    kubelet.stops.clear()
+    helm = subprocess.Popen(build_upgrade_command([*values, "storage.flags.unknown=1"]))
+    wait_until("a storage pod has failed", lambda: has_failed_storage_pod(kubelet))
+    helm.terminate()
+    helm.wait()
+    workload.check_progress()
+
+    print_step("Removing that flag, and adding a drained storage node again")
+    run_program(*build_upgrade_command([*values, "zones.b.storageCount=2"]))
+    workload.check_progress()
+    assert kubelet.stops == [("tercet-storage-a-0", [])], kubelet.stops
+    assert get_storage_states(credentials)["tercet-storage-b-1"] == "up"
+
+
+def has_failed_storage_pod(kubelet: Kubelet) -> bool:
+    pods = list(kubelet.pods.values())
+    return any(pod.role == "storage" and pod.process.returncode == 2 for pod in pods)
+
+
+def print_step(description: str) -> None:
+    print(f"{time.strftime('%X')} {description}", flush=True)
+
+
+def main() -> None:
+    directory = Path(tempfile.mkdtemp(prefix="tercet-chart-"))
+    print_step(f"Starting Kubernetes; after a failure, its logs stay in {directory}")
+    run_scenario(directory)
+    print_step("Passed")
+    shutil.rmtree(directory, ignore_errors=True)
+
+
+if __name__ == "__main__":
+    main()
