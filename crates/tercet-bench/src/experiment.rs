@@ -134,7 +134,7 @@ pub struct Experiment {
     #[arg(long)]
     pub cold: bool,
 
-    /// Before each round, wait until Tercet's successors hold their large keys
+    /// Before each round, wait until Tercet's successors hold their large keys and hot keys
     #[arg(long)]
     pub wait_for_successors: bool,
 
@@ -230,7 +230,7 @@ impl Experiment {
             if self.cold {
                 cold::restart_compute_nodes(testbed)?;
             }
-            self.workload.log_in_players(&testbed.get_endpoint(), &self.load)?;
+            self.workload.start_sessions(&testbed.get_endpoint(), &self.load)?;
             let successor_wait =
                 self.wait_for_successors.then(|| testbed.wait_for_successors()).transpose()?;
             let _limited_processes =

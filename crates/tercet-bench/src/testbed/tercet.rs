@@ -27,8 +27,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_STORAGE_TIMEOUT: Duration = Duration::from_mins(1);
 /// Longer than the interval at which a storage node looks for background work.
 const IDLE_STORAGE_INTERVAL: Duration = Duration::from_millis(1200);
-/// Longer than a successor takes to learn of a large key.
-const WARM_SUCCESSOR_INTERVAL: Duration = Duration::from_secs(2);
+/// Longer than a successor takes to learn of a hot key.
+const WARM_SUCCESSOR_INTERVAL: Duration = Duration::from_secs(9);
 
 pub struct TercetConfig<'a> {
     pub builder: ClusterBuilder,
@@ -218,7 +218,7 @@ impl TercetCluster {
         eprintln!("tercet: waited {:.1?} for compaction", start_time.elapsed());
     }
 
-    /// Waits until each slot's successor holds the large keys that fit, and returns how long it took.
+    /// Waits until each slot's successor holds the large and hot keys that fit, and returns how long it took.
     pub fn wait_for_successors(&self) -> anyhow::Result<Duration> {
         let start_time = Instant::now();
         let mut last_cold_time = start_time;
@@ -230,11 +230,13 @@ impl TercetCluster {
                     read_metric(node, "tercet_compute_cold_large_keys")?.unwrap_or(0.0);
                 cold_key_count -=
                     read_metric(node, "tercet_compute_excess_large_keys")?.unwrap_or(0.0);
+                cold_key_count +=
+                    read_metric(node, "tercet_compute_missing_hot_keys")?.unwrap_or(0.0);
             }
             if cold_key_count > 0.0 {
                 ensure!(
                     start_time.elapsed() < RECOVERY_TIMEOUT,
-                    "successors lack {cold_key_count} large keys after {RECOVERY_TIMEOUT:?}"
+                    "successors lack {cold_key_count} keys after {RECOVERY_TIMEOUT:?}"
                 );
                 last_cold_time = Instant::now();
             }

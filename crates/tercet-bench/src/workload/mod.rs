@@ -223,11 +223,11 @@ impl WorkloadConfig {
     }
 
     /// Uses the keys that a run of `population` would have used recently.
-    pub fn log_in_players(&self, endpoint: &Endpoint, load: &LoadConfig) -> anyhow::Result<()> {
+    pub fn start_sessions(&self, endpoint: &Endpoint, load: &LoadConfig) -> anyhow::Result<()> {
         if !self.population.population {
             return Ok(());
         }
-        Population::new(self, endpoint)?.log_in_players(endpoint, load)
+        Population::new(self, endpoint)?.start_sessions(endpoint, load)
     }
 
     pub fn measure(&self, run: &Run) -> anyhow::Result<Report> {

@@ -17,12 +17,14 @@ use super::game_data::{GameData, format_member, get_player_slot};
 use super::preload::{DataSet, write_data_set};
 use super::text::{Text, ValuePool, format_integer, format_name, hash_pair};
 use super::{Replies, Round, Routing, Workload, WorkloadConfig, require};
-use crate::generator::{Endpoint, LoadConfig};
+use crate::generator::{Endpoint, LoadConfig, Run};
 
 const FRIEND_COUNT: u32 = 100;
 const HISTORY_ENTRY_COUNT: u32 = 100;
 const HISTORY_PAGE_LENGTH: u32 = 10;
 const SAVE_PAGE_BYTES: usize = 1000;
+const INITIAL_RATE_FACTOR: u64 = 6;
+const INITIAL_LOAD_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "The population workload")]
@@ -275,10 +277,27 @@ impl Population {
         write_data_set(endpoint, load, &PopulationData::new(config))
     }
 
-    /// Reads all keys of the online players, as their logins would have.
-    pub fn log_in_players(&self, endpoint: &Endpoint, load: &LoadConfig) -> anyhow::Result<()> {
+    /// Logs the online players in, and sends about a minute of their operations in a few seconds.
+    /// A cache keeps a key only after several uses.
+    pub fn start_sessions(&self, endpoint: &Endpoint, load: &LoadConfig) -> anyhow::Result<()> {
         let first_session = self.sessions.count_started() - self.sessions.online_count;
-        write_data_set(endpoint, load, &Logins { population: self, first_session })
+        write_data_set(endpoint, load, &Logins { population: self, first_session })?;
+        let load = LoadConfig {
+            rate: load.rate * INITIAL_RATE_FACTOR,
+            duration: INITIAL_LOAD_DURATION,
+            warmup: Duration::ZERO,
+            timeout: None,
+            progress: false,
+            ..load.clone()
+        };
+        let report = Run::new(endpoint, &load, Default::default()).execute(self)?;
+        let wrong_count = report.summary.wrong_answer_count;
+        anyhow::ensure!(
+            wrong_count == 0,
+            "{wrong_count} answers were wrong: {:?}",
+            report.error_samples
+        );
+        Ok(())
     }
 
     fn create_login(&self, player: u32) -> Operation {
