@@ -22,17 +22,6 @@ function connectNodeRedis() {
 
 /** @type {Record<string, () => () => Promise<boolean>>} */
 const connectors = {
-  // The fault is that concurrent commands are applied out of order.
-  "ioredis-concurrent"() {
-    const client = new Cluster(addresses).on("error", () => {});
-    return async () => {
-      const requests = Array.from({ length: BATCH_LENGTH }, () => client.incr("order"));
-      const results = await Promise.allSettled(requests);
-      const values = results.flatMap((result) => ("value" in result ? [result.value] : []));
-      return values.some((value, index) => value < values[index - 1]);
-    };
-  },
-
   // The fault is that a command overtakes a transaction.
   "ioredis-transaction"() {
     const client = new Cluster(addresses).on("error", () => {});

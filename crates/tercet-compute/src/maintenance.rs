@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tercet_log::silence::MAX_SILENCE_TIMEOUT;
-use tercet_log::{LEASE_DURATION, Time};
+use tercet_log::{LEASE_DURATION, SlotRange, Time};
 use tokio::sync::watch;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
@@ -140,7 +140,11 @@ async fn close_connections_without_leases(node: &'static Node) {
         if failed_check_count == MAX_FAILED_LEASE_CHECKS {
             tracing::warn!("closing client connections, because no slot has a lease");
             open_clients = node.clients.collect_all();
+            let slots = SlotRange::ALL.iter().filter(|&slot| node.slots.is_served(slot));
+            slots.for_each(|slot| node.ownership.recoveries.begin_outage(slot));
         }
+        let has_lease = |slot| !lacks_lease(node, slot, check_start);
+        node.ownership.recoveries.end_outages(read_time(), has_lease);
         open_clients.retain(|client| has_no_lease && !client.is_killed());
         // Some libraries continue a transaction on a new connection, without its WATCH.
         (open_clients.extract_if(.., |client| !client.would_lose_watches()))

@@ -13,6 +13,7 @@ mod move_reports;
 mod policy;
 mod profile;
 mod refusal;
+mod retry_window;
 
 pub use self::backlog::{BACKLOG_DURATION, Backlog};
 pub use self::executed_writes::ExecutedWrites;
@@ -20,3 +21,4 @@ pub use self::move_reports::{MIN_REPORT_INTERVAL, ReportedSlots, SentReports};
 pub use self::policy::Policy;
 pub use self::profile::*;
 pub use self::refusal::{RefusalContext, make_partial_pipeline_error};
+pub use self::retry_window::{FailoverRetry, RetryWindow, SlotRecovery, make_retry_window_error};

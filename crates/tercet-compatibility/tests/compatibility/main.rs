@@ -1,7 +1,9 @@
 //! Unmodified third-party software against real clusters. Run through `cargo xtask test`, which
 //! installs that software and builds the `tercet` binary.
 
+mod compare_and_set;
 mod conformance;
+mod crash_order;
 mod default_settings;
 mod examples;
 mod failover;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use fred::prelude::{ClientLike, ListInterface, ServerConfig};
 use tercet_bench::testbed::{Fault, TercetCluster, TercetConfig, Testbed};
 use tercet_testkit::{
-    Cluster, DEFAULT_TIMEOUT, KnownLimits, NodeIndex, Role, expect_known_failure, wait_until,
+    Cluster, DEFAULT_TIMEOUT, KnownLimits, NodeIndex, expect_known_failure, wait_until,
 };
 
 use crate::{build_script_command, wait_for_success};
@@ -134,16 +134,6 @@ fn drain_owner(cluster: &Cluster) {
     cluster.run_command(&["drain", &cluster.node(cluster.find_owner("order")).address]);
 }
 
-fn kill_owner(cluster: &Cluster) {
-    cluster.kill(cluster.find_owner("order"));
-}
-
-#[test]
-fn glide_batches_keep_their_order_across_a_crash() {
-    let fault_count = run_across_fault(build_script_command("python/crash_order.py"), kill_owner);
-    check_known_faults("the number of reordered batches", fault_count, 1);
-}
-
 #[test]
 fn scan_of_threaded_redis_py_6_is_complete_after_a_drain() {
     let mut command = build_script_command("python/old_redis_py.py");
@@ -156,26 +146,6 @@ fn count_faulty_batches(client_name: &str, inject_fault: impl FnOnce(&Cluster)) 
     let mut command = build_script_command("nodejs/batch_faults.js");
     command.arg(client_name);
     run_across_fault(command, inject_fault)
-}
-
-#[test]
-fn concurrent_ioredis_commands_keep_their_order_across_a_crash() {
-    let fault_count = count_faulty_batches("ioredis-concurrent", kill_owner);
-    check_known_faults("the number of reordered batches", fault_count, 1);
-}
-
-#[test]
-fn concurrent_ioredis_commands_keep_their_order_across_a_storage_outage() {
-    let fault_count = count_faulty_batches("ioredis-concurrent", |cluster| {
-        let (owner, storage) = (cluster.find_owner("order"), cluster.find_nodes(Role::Storage));
-        storage[..2].iter().for_each(|&index| cluster.pause(index));
-        wait_until("the owner has closed its connections", DEFAULT_TIMEOUT, || {
-            cluster.read_log(owner).contains("no slot has a lease")
-        });
-        std::thread::sleep(Duration::from_secs(2));
-        storage[..2].iter().for_each(|&index| cluster.resume(index));
-    });
-    check_known_faults("the number of reordered batches", fault_count, 1);
 }
 
 #[test]

@@ -20,6 +20,7 @@ use super::Ownership;
 use super::drain::{Drain, ReleaseDelays, wait_for_last_commit};
 use super::growth::GrowthTracker;
 use super::operations::OperationQueue;
+use super::recoveries::TakeoverRecorder;
 use super::routing::ServedEpochs;
 use crate::replication::{ClaimEvent, CommitError, Replicator, SlotLog, SlotStatus, read_time};
 use crate::residency::{KeyDemand, ResidencyManager};
@@ -60,6 +61,7 @@ pub(super) struct Manager {
     tasks: JoinSet<TaskResult>,
     loads: JoinSet<Outcome>,
     growth: GrowthTracker,
+    takeovers: TakeoverRecorder,
     pub stalled_slots: watch::Sender<Vec<SlotRange>>,
 }
 
@@ -83,6 +85,7 @@ impl Manager {
             tasks: JoinSet::new(),
             loads: JoinSet::new(),
             growth: GrowthTracker::new(),
+            takeovers: TakeoverRecorder::new(shared.recoveries.clone(), shared.incarnation),
             stalled_slots: watch::Sender::default(),
         }
     }
@@ -100,6 +103,7 @@ impl Manager {
                 _ = topology.changed() => {
                     let topology = topology.borrow_and_update().clone();
                     self.handle_topology(&topology);
+                    self.takeovers.handle_topology(topology, read_time());
                 }
                 _ = claim_events.recv_many(&mut events, usize::MAX) => {
                     tracing::debug!(first = ?events[0], count = events.len(), "received claim events");
@@ -243,6 +247,7 @@ impl Manager {
         }
         for claim in &actions.claims {
             tracing::info!(slots = %claim.slots, epoch = %claim.epoch, "claiming slots");
+            self.takeovers.handle_claim(claim);
             self.logs.extend(claim.slots.iter().zip(self.replicator.claim(claim)));
         }
         self.replicator.promote_learners(&actions.promotions);
@@ -263,8 +268,10 @@ impl Manager {
     fn start_operation(&mut self, slot: Slot, operation: TableOperation) {
         let (slots, residency) = (self.slots.clone(), self.residency.clone());
         let log = self.logs[&slot].clone();
-        if matches!(operation, TableOperation::Remove) {
-            slots.announce_removal(slot);
+        match operation {
+            TableOperation::Install(_) => {}
+            TableOperation::Serve => self.takeovers.handle_service_start(slot, read_time()),
+            TableOperation::Remove => slots.announce_removal(slot),
         }
         let run = async move {
             match operation {

@@ -4,6 +4,7 @@ mod drain;
 mod growth;
 mod manager;
 mod operations;
+mod recoveries;
 mod report;
 mod routing;
 
@@ -21,6 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use self::drain::ReleaseDelays;
 use self::manager::Manager;
+use self::recoveries::Recoveries;
 use self::report::Reporter;
 use self::routing::ServedEpochs;
 use crate::config::ComputeConfig;
@@ -49,6 +51,7 @@ pub struct Ownership {
     pub replicator: Arc<Replicator>,
     pub(crate) served_epochs: Arc<ServedEpochs>,
     pub(crate) release_delays: Arc<ReleaseDelays>,
+    pub(crate) recoveries: Arc<Recoveries>,
 }
 
 impl Ownership {
@@ -93,6 +96,7 @@ pub async fn start(
         replicator: replicator.clone(),
         served_epochs: Arc::default(),
         release_delays: Arc::default(),
+        recoveries: Arc::default(),
     };
     let manager = Manager::new(&ownership, controller.clone(), slots.clone());
     let stalled_slots = manager.stalled_slots.subscribe();

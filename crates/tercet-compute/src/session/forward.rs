@@ -221,7 +221,8 @@ impl SessionState {
             (Policy::AfterWrite, _) => self.needs_write_forwarding(slot),
             _ => true,
         };
-        if !is_covered {
+        let may_write = !matches!(policy, Policy::ListedKeys | Policy::WatchedSlots);
+        if !is_covered || (may_write && self.is_in_retry_window(slot, read_time())) {
             return None;
         }
         policy.apply_absence(read_time().duration_since(self.get_departure_time(slot)))
@@ -451,6 +452,8 @@ impl SessionState {
                         && (policy != Some(Policy::AfterWrite)
                             || self.needs_write_forwarding(slot))
                         && !is_late_publish
+                        && !(self.is_write_request(spec)
+                            && self.is_in_retry_window(slot, read_time()))
                         && !self.refusals.contains(SlotScope::One(slot))
                         && !self.forwarding.is_retry_pending(slot) =>
                 {

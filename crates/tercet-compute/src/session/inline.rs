@@ -88,6 +88,9 @@ impl Batch {
         let mut locked = admission.ok()?;
         if access != Access::Read {
             let arrival = self.arrival.monotonic;
+            if state.is_in_retry_window(slot, arrival) {
+                return None;
+            }
             let has_conflict = || may_overwrite(node, spec, arguments, arrival);
             state.admit_write(&mut locked, arrival, has_conflict).ok()?;
         }

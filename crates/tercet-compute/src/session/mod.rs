@@ -27,6 +27,7 @@ mod refusals;
 mod replies;
 mod reroute;
 mod retry_order;
+mod retry_window;
 mod script_errors;
 mod self_redirect;
 mod state;

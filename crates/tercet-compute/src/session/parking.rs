@@ -65,6 +65,7 @@ impl SessionState {
                     Ok(mut locked) => {
                         if access != Access::Read {
                             let arrival = self.arrival.monotonic;
+                            self.check_retry_window(slot, arrival, commands)?;
                             self.admit_write(&mut locked, arrival, || {
                                 may_any_overwrite(node, commands, arrival)
                             })?;
@@ -139,6 +140,7 @@ impl SessionState {
     }
 
     fn make_takeover_error(&self, slot: Slot) -> CommandError {
+        self.record_outage(slot);
         match self.client.get_profile().scatters_retries {
             true => CommandError::ClusterDown { slot },
             false => make_unserved_error(slot),
@@ -146,6 +148,7 @@ impl SessionState {
     }
 
     fn make_quorum_error(&self, slot: Slot) -> CommandError {
+        self.record_outage(slot);
         let needs_redirect = self.client.get_profile().stays_after_cluster_down;
         let redirect = needs_redirect.then(|| find_fallback_redirect(self.node, slot)).flatten();
         redirect.unwrap_or(CommandError::ClusterDown { slot })

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec, Handler};
 use tercet_log::{Slot, Time};
+use tercet_pipeline::RetryWindow;
 use tercet_pipeline::{Backlog, ExecutedWrites};
 use tercet_resp::{Protocol, ReplyWriter};
 
@@ -58,6 +59,7 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub transaction: Option<QueuedTransaction>,
     pub watches: Option<Watches>,
     pub(super) watch_history: WatchHistory,
+    pub(super) retry_window: Cell<RetryWindow>,
     pub fence: Fence,
     pub tracking: Option<(Arc<Tracker>, TrackingMode)>,
     /// How many commands, the current one included, CLIENT CACHING still applies to.
@@ -118,6 +120,7 @@ impl SessionState {
                 client.clone(),
             )),
             awaited_reply_bytes: None,
+            retry_window: Cell::new(RetryWindow::new(client.creation_time)),
             client,
             user: metadata.users.get_default().clone(),
             metadata,

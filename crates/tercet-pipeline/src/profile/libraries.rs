@@ -6,13 +6,16 @@ use super::{
     Callers, ClientProfile, Fingerprint, MovePolicy, PipelineRetry, SelfRedirectRetry,
     ShardSubscriber, UnconfirmedError,
 };
-use crate::Policy;
+use crate::{FailoverRetry, Policy};
 
 /// StackExchange.Redis subscribes to this channel, and reloads the map on any message.
 pub const STACK_EXCHANGE_CHANNEL: &[u8] = b"__Booksleeve_MasterChanged";
 
 /// A client that sends nothing for this long after a request is taken to await each reply.
 const IDLE_TIME: Duration = Duration::from_millis(800);
+
+/// For libraries that retry about every 100 ms.
+const PROMPT_RANDOM_RETRY: FailoverRetry = FailoverRetry::OnRandomNodes(Duration::from_secs(1));
 
 /// What a connection has revealed about its library.
 #[derive(Default)]
@@ -64,6 +67,7 @@ const CONFORMING: ClientProfile = ClientProfile {
     pipeline_retry: PipelineRetry::RefusedRequests,
     forwarding: None,
     self_redirect_retry: SelfRedirectRetry::Unsupported,
+    failover_retry: FailoverRetry::Unguarded,
     callers: Callers::Several,
     unconfirmed_error: UnconfirmedError::ClusterDown,
     move_policy: MovePolicy::Unsubscribe,
@@ -110,6 +114,7 @@ const FRED: ClientProfile = ClientProfile {
 };
 
 const GLIDE: ClientProfile = ClientProfile {
+    failover_retry: PROMPT_RANDOM_RETRY,
     // Its requests time out after 250 ms.
     unconfirmed_error: UnconfirmedError::RedirectIfIdle(Duration::from_millis(100)),
     move_policy: MovePolicy::KeepUntilDrain,
@@ -134,6 +139,7 @@ const UNNAMED_GO_REDIS: ClientProfile =
     ClientProfile { repeats_pipeline_after_first_error: true, ..UNNAMED };
 
 const IOREDIS: ClientProfile = ClientProfile {
+    failover_retry: PROMPT_RANDOM_RETRY,
     pipeline_retry: PipelineRetry::WholeIfErrorsAreEqual,
     forwarding: Some(Policy::MultiSlotPipelines),
     self_redirect_retry: SelfRedirectRetry::OnNewConnection,
@@ -223,6 +229,8 @@ const STACK_EXCHANGE: ClientProfile =
     ClientProfile { forwarding: Some(Policy::Transactions), ..CONFORMING };
 
 const VALKEY_PY: ClientProfile = ClientProfile {
+    // Its backoff, and its pause between two reloads of the map, reach 1 s each.
+    failover_retry: FailoverRetry::Within(Duration::from_millis(2500)),
     callers: Callers::One,
     move_policy: MovePolicy::Keep,
     shard_subscriber: ShardSubscriber::AnyNode,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 pub use self::fingerprint::Fingerprint;
 pub use self::libraries::{ClientIdentity, STACK_EXCHANGE_CHANNEL};
-use crate::Policy;
+use crate::{FailoverRetry, Policy};
 
 /// What the library sends again after a part of a pipeline was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,6 +88,7 @@ pub struct ClientProfile {
     /// `None` if the library follows MOVED in every use.
     pub forwarding: Option<Policy>,
     pub self_redirect_retry: SelfRedirectRetry,
+    pub failover_retry: FailoverRetry,
     pub callers: Callers,
     pub unconfirmed_error: UnconfirmedError,
     pub move_policy: MovePolicy,

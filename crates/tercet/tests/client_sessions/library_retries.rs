@@ -12,7 +12,10 @@ fn run_without_quorum(cluster: &Cluster, library: (&str, &str), pipeline: &str) 
         for key in ["a", "b"] {
             cluster.connect().call_until_success(["SET", key, "0"]);
         }
-        let mut client = Client::connect_to_first(cluster).set_library(library.0, library.1);
+        let connect = || Client::connect_to_first(cluster).set_library(library.0, library.1);
+        // The library's writes may be refused for a time after the previous outage.
+        connect().wait_for_reply("SET b 0", "+OK");
+        let mut client = connect();
         for &index in &cluster.find_nodes(Role::Storage)[..2] {
             pause_all_threads(cluster, index);
         }

@@ -31,6 +31,7 @@ mod random_pipelines;
 mod replica_endpoint;
 mod residency;
 mod retry_order;
+mod retry_window;
 mod revocation;
 mod script_store;
 mod scripts;

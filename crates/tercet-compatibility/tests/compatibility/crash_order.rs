@@ -1,0 +1,135 @@
+//! The retries of ioredis, GLIDE and redis-py neither reorder nor repeat a write after a failure.
+//!
+//! Each program has eight clients with default settings, and prints their counts of faults.
+
+use std::fs::File;
+use std::time::Duration;
+
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_until};
+
+use crate::{build_script_command, wait_for_success};
+
+/// A library and a scenario of `crash_order.js` or `crash_order.py`.
+type Program = (&'static str, &'static str);
+
+const CLIENT_COUNT: usize = 8;
+const BUSY_PROGRAMS: [Program; 3] = [("ioredis5", "busy"), ("ioredis6", "busy"), ("glide", "busy")];
+
+/// Runs `programs` across `inject_fault`, which gets the owner of their keys. Returns the counts of
+/// each client, by name.
+fn run_across_fault(
+    programs: &[Program],
+    inject_fault: impl FnOnce(&Cluster, NodeIndex),
+) -> Vec<impl Fn(&str) -> u64> {
+    let mut cluster = Cluster::start();
+    let (owner, stop_file) = (cluster.find_owner("order"), cluster.directory().join("stop"));
+    let seed_address = cluster.node(cluster.find_owner("c")).address.clone();
+    assert_ne!(seed_address, cluster.node(owner).address);
+    let mut processes = Vec::new();
+    for &(library, scenario) in programs {
+        let is_python = !library.starts_with("ioredis");
+        let script = if is_python { "python/crash_order.py" } else { "nodejs/crash_order.js" };
+        let mut command = build_script_command(script);
+        command.args([library, scenario]).arg(&stop_file).args(seed_address.rsplit(':').take(1));
+        let name = format!("{library}:{scenario}");
+        processes.push((cluster.processes_mut().spawn(&mut command, &name), name));
+    }
+    for (_, name) in &processes {
+        wait_until(&format!("{name} is ready"), DEFAULT_TIMEOUT, || {
+            cluster.processes_mut().read_log(name).contains("ready\n")
+        });
+    }
+    let busy_keys =
+        (processes.iter().filter(|process| process.1.ends_with("busy"))).flat_map(|(_, name)| {
+            (0..CLIENT_COUNT).map(move |index| format!("{{order}}:{name}:{index}"))
+        });
+    let wait_for_writes = |cluster: &Cluster| {
+        let mut client = cluster.connect();
+        client.call_until_success(["SET", "order", "1"]);
+        for key in busy_keys.clone() {
+            let mut read_length = || client.call_until_success(["LLEN", &key]).as_integer();
+            let length = read_length();
+            wait_until(&format!("{key} grows"), DEFAULT_TIMEOUT, || read_length() > length);
+        }
+    };
+    wait_for_writes(&cluster);
+    inject_fault(&cluster, owner);
+    wait_for_writes(&cluster);
+    File::create(stop_file).unwrap();
+
+    let mut counts = Vec::new();
+    for (pid, name) in &processes {
+        let output = wait_for_success(cluster.processes_mut(), *pid, name);
+        for line in output.lines().filter_map(|line| line.strip_prefix("counts ")) {
+            println!("{name}: {line}");
+            let words = Vec::from_iter(line.split(' ').map(str::to_owned));
+            counts.push(move |name: &str| {
+                words.chunks(2).find(|pair| pair[0] == name).unwrap()[1].parse().unwrap()
+            });
+        }
+    }
+    assert_eq!(counts.len(), programs.len() * CLIENT_COUNT);
+    counts
+}
+
+#[track_caller]
+fn assert_no_faulty_write(programs: &[Program], inject_fault: impl FnOnce(&Cluster, NodeIndex)) {
+    for get_count in run_across_fault(programs, inject_fault) {
+        assert_eq!(["reordered", "repeated", "lost"].map(&get_count), [0; 3]);
+    }
+}
+
+/// Kills `owner` while its last writes are in the replicas' sockets, so they commit without a reply.
+fn kill_during_commit(cluster: &Cluster, owner: NodeIndex) {
+    let storage_nodes = cluster.find_nodes(Role::Storage);
+    storage_nodes.iter().for_each(|&index| cluster.pause(index));
+    std::thread::sleep(Duration::from_millis(50));
+    cluster.kill(owner);
+    storage_nodes.iter().for_each(|&index| cluster.resume(index));
+}
+
+/// Returns when a connection that is opened now would get no error.
+fn kill_and_outwait_window(cluster: &Cluster, owner: NodeIndex) {
+    cluster.kill(owner);
+    cluster.connect().call_until_success(["SET", "order", "1"]);
+    std::thread::sleep(Duration::from_secs(2));
+}
+
+#[test]
+fn concurrent_writes_keep_their_order_across_a_crash() {
+    assert_no_faulty_write(&BUSY_PROGRAMS, kill_during_commit);
+}
+
+#[test]
+fn redis_py_repeats_no_write_after_a_crash() {
+    let programs = [("redis-py", "busy"), ("redis-py-asyncio", "busy")];
+    assert_no_faulty_write(&programs, kill_during_commit);
+}
+
+#[test]
+fn concurrent_writes_keep_their_order_across_a_storage_outage() {
+    assert_no_faulty_write(&BUSY_PROGRAMS, |cluster, owner| {
+        let storage_nodes = &cluster.find_nodes(Role::Storage)[..2];
+        storage_nodes.iter().for_each(|&index| cluster.pause(index));
+        wait_until("the owner has closed its connections", DEFAULT_TIMEOUT, || {
+            cluster.read_log(owner).contains("no slot has a lease")
+        });
+        std::thread::sleep(Duration::from_secs(2));
+        storage_nodes.iter().for_each(|&index| cluster.resume(index));
+    });
+}
+
+#[test]
+fn first_writes_of_a_client_that_was_idle_in_a_crash_keep_their_order() {
+    let programs = ["ioredis5", "ioredis6", "glide"].map(|library| (library, "idle"));
+    assert_no_faulty_write(&programs, kill_and_outwait_window);
+}
+
+#[test]
+fn transaction_fails_if_its_watch_was_on_a_crashed_owner() {
+    let programs = ["ioredis5", "ioredis6"].map(|library| (library, "watch"));
+    for get_count in run_across_fault(&programs, kill_and_outwait_window) {
+        // The acknowledged write precedes the WATCH.
+        assert_eq!(["acknowledged", "errors"].map(&get_count), [1, 1]);
+    }
+}

@@ -1,0 +1,130 @@
+//! When each slot last recovered from a failure, for [`tercet_pipeline::RetryWindow`].
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use crossbeam_utils::atomic::AtomicCell;
+use tercet_cluster::{Owner, Topology};
+use tercet_log::writer::Claim;
+use tercet_log::{Incarnation, SLOT_COUNT, Slot, SlotRange, Time};
+use tercet_pipeline::SlotRecovery;
+
+const NEVER: Time = Time(0);
+const ONGOING: Time = Time(u64::MAX);
+
+#[derive(Default)]
+struct RecoveryTimes {
+    takeover_time: AtomicCell<Time>,
+    outage_end: AtomicCell<Time>,
+}
+
+pub(crate) struct Recoveries(Box<[RecoveryTimes]>);
+
+impl Default for Recoveries {
+    fn default() -> Self {
+        Self((0..SLOT_COUNT).map(|_| RecoveryTimes::default()).collect())
+    }
+}
+
+impl Recoveries {
+    fn get_times(&self, slot: Slot) -> &RecoveryTimes {
+        &self.0[usize::from(slot)]
+    }
+
+    /// Call when a request for `slot` could execute at `now`, which ends an outage.
+    #[inline]
+    pub fn get_recovery(&self, slot: Slot, now: Time) -> SlotRecovery {
+        self.end_outage(slot, now);
+        let times = self.get_times(slot);
+        // Another thread may have begun the next outage.
+        let load =
+            |cell: &AtomicCell<Time>| Some(cell.load().min(now)).filter(|&time| time != NEVER);
+        SlotRecovery {
+            takeover_time: load(&times.takeover_time),
+            outage_end: load(&times.outage_end),
+        }
+    }
+
+    /// Call when a client is made to repeat its requests for `slot`, which this node should serve.
+    pub fn begin_outage(&self, slot: Slot) {
+        self.get_times(slot).outage_end.store(ONGOING);
+    }
+
+    /// Ends the outages of the slots that no request has found available yet.
+    pub fn end_outages(&self, now: Time, is_available: impl Fn(Slot) -> bool) {
+        let slots = SlotRange::ALL.iter();
+        let slots = slots.filter(|&slot| self.get_times(slot).outage_end.load() == ONGOING);
+        slots.filter(|&slot| is_available(slot)).for_each(|slot| self.end_outage(slot, now));
+    }
+
+    #[inline]
+    fn end_outage(&self, slot: Slot, now: Time) {
+        let outage_end = &self.get_times(slot).outage_end;
+        if outage_end.load() == ONGOING {
+            outage_end.store(now);
+        }
+    }
+}
+
+/// Records the takeovers of all nodes, since a write that this one forwards would bypass the window.
+pub(super) struct TakeoverRecorder {
+    recoveries: Arc<Recoveries>,
+    incarnation: Incarnation,
+    topology: Arc<Topology>,
+    /// The slots that this node is taking over. Clients retry until they are advertised.
+    claimed_slots: BTreeSet<Slot>,
+}
+
+impl TakeoverRecorder {
+    pub fn new(recoveries: Arc<Recoveries>, incarnation: Incarnation) -> Self {
+        Self { recoveries, incarnation, topology: Arc::default(), claimed_slots: BTreeSet::new() }
+    }
+
+    fn is_own(&self, owner: Owner) -> bool {
+        owner.incarnation == self.incarnation
+    }
+
+    fn set_takeover_time(&self, slots: impl IntoIterator<Item = Slot>, time: Time) {
+        slots
+            .into_iter()
+            .for_each(|slot| self.recoveries.get_times(slot).takeover_time.store(time));
+    }
+
+    pub fn handle_topology(&mut self, topology: Arc<Topology>, now: Time) {
+        let previous = std::mem::replace(&mut self.topology, topology.clone());
+        for (range, old) in previous.slots.ranges() {
+            let has_failed = old.advertised_owner.is_some_and(|owner| !topology.is_owner_up(owner));
+            for (range, new) in topology.slots.iter_range(*range) {
+                if new.handoff.is_some() && !new.is_claimed() && !has_failed {
+                    // A planned move causes no error.
+                    self.set_takeover_time(range.iter(), NEVER);
+                } else if has_failed && old.handoff.is_none() && !self.is_own(new.assigned_owner) {
+                    self.set_takeover_time(range.iter(), now);
+                }
+            }
+        }
+        let is_settled = |&slot: &Slot| {
+            topology.slots.get(slot).is_none_or(|placement| {
+                placement.is_claimed() || placement.assigned_owner.incarnation != self.incarnation
+            })
+        };
+        let settled_slots = Vec::from_iter(self.claimed_slots.extract_if(.., is_settled));
+        self.set_takeover_time(settled_slots, now);
+    }
+
+    /// A claim is a takeover if another process has served the slot, and has not released it.
+    pub fn handle_claim(&mut self, claim: &Claim) {
+        for (range, placement) in self.topology.slots.iter_range(claim.slots) {
+            if claim.released_epoch.is_none()
+                && placement.advertised_owner.is_some_and(|owner| !self.is_own(owner))
+            {
+                self.claimed_slots.extend(range.iter());
+            }
+        }
+    }
+
+    /// Call before `slot` is served.
+    pub fn handle_service_start(&self, slot: Slot, now: Time) {
+        self.set_takeover_time(self.claimed_slots.get(&slot).copied(), now);
+    }
+}

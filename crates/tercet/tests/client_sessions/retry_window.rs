@@ -1,0 +1,117 @@
+//! Which writes are refused after a slot has recovered from a failure.
+//!
+//! The tests assert no duration. A connection that predates a takeover has its first write refused
+//! however late it comes.
+
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_until};
+
+use crate::forwarding::count_forwarded_commands;
+use crate::support::{Client, drain_owner, start_single_node};
+use crate::uncommitted_writes::resume_storage;
+
+const REFUSED: &str = "-UNKNOWNOUTCOME Slot 15495 has just recovered from a failure...";
+
+/// Connects to each node that does not own `a`.
+fn connect_to_others(cluster: &Cluster, library: &str) -> Vec<(NodeIndex, Client)> {
+    let owner = cluster.find_owner("a");
+    let others = cluster.find_nodes(Role::Compute).into_iter().filter(|&index| index != owner);
+    let connect =
+        |index| Client::connect(&cluster.node(index).address).set_library(library, "6.2.0");
+    others.map(|index| (index, connect(index))).collect()
+}
+
+/// Returns the client of the node that owns `a`, and that of another.
+fn select_clients(cluster: &Cluster, mut clients: Vec<(NodeIndex, Client)>) -> [Client; 2] {
+    let owner = cluster.find_owner("a");
+    clients.sort_by_key(|&(index, _)| index != owner);
+    let mut clients = clients.into_iter().map(|(_, client)| client);
+    [(); 2].map(|()| clients.next().unwrap())
+}
+
+fn kill_owner(cluster: &Cluster) {
+    let owner = cluster.find_owner("a");
+    cluster.kill(owner);
+    cluster.connect().call_until_success(["SET", "a", "0"]);
+    wait_until("the new owner is advertised", DEFAULT_TIMEOUT, || cluster.find_owner("a") != owner);
+}
+
+#[test]
+fn only_writes_of_retrying_libraries_for_the_slots_of_a_takeover_are_refused() {
+    let cluster = Cluster::start();
+    let [scripts, transactions, glide, unaffected @ ..] =
+        ["ioredis", "ioredis", "GlidePy", "node-redis", "go-redis", "redis-rs", "unknown"]
+            .map(|library| connect_to_others(&cluster, library));
+    kill_owner(&cluster);
+    for clients in unaffected {
+        select_clients(&cluster, clients)[0].assert_replies("INCRBY a 0", "0");
+    }
+    let [mut client, _] = select_clients(&cluster, scripts);
+    client.assert_replies("EVAL 'return redis.call(\"INCR\", KEYS[1])' 1 a", REFUSED);
+    let [mut client, _] = select_clients(&cluster, transactions);
+    client.assert_replies("MULTI\nINCR a\nEXEC", &format!("+OK | +QUEUED | {REFUSED}"));
+    client.assert_replies("WATCH a\nMULTI\nINCRBY a 0\nEXEC", "+OK | +OK | +QUEUED | [0]");
+
+    let [mut client, mut other] = select_clients(&cluster, glide);
+    let owner = cluster.find_owner("a");
+    let own_key = ["b", "c"].into_iter().find(|key| cluster.find_owner(key) == owner).unwrap();
+    other.assert_replies("INCR a", "-MOVED...");
+    client
+        .assert_replies(&format!("INCR a\nGET a\nINCR {own_key}"), &format!("{REFUSED} | '0' | 1"));
+    client.wait_for_reply("SET a 5 GET", "\"0\"");
+    client.assert_replies("INCR a", "6");
+}
+
+#[test]
+fn write_for_a_slot_of_a_takeover_is_not_forwarded_past_the_window() {
+    let cluster = Cluster::start();
+    let [first, second] = ["ioredis"; 2].map(|library| connect_to_others(&cluster, library));
+    kill_owner(&cluster);
+    let owner = cluster.find_owner("a");
+    let (own_key, remote_key) =
+        if cluster.find_owner("b") == owner { ("c", "b") } else { ("b", "c") };
+    Client::connect_to_owner(&cluster, own_key)
+        .wait_for_reply("GET a", &cluster.node(owner).address);
+    // A pipeline for several slots is forwarded otherwise.
+    let [_, mut client] = select_clients(&cluster, first);
+    client.assert_replies(&format!("INCR a\nINCR {own_key}"), "-MOVED... | 1");
+    let [_, mut client] = select_clients(&cluster, second);
+    client.assert_replies(&format!("INCR {remote_key}\nINCR a"), "1 | -MOVED...");
+    assert_eq!(count_forwarded_commands(cluster.node(cluster.find_owner(own_key))), 1);
+}
+
+#[test]
+fn first_start_and_planned_moves_refuse_no_write() {
+    let cluster = Cluster::builder().compute_nodes(4).start();
+    let mut client = Client::connect_to_owner(&cluster, "a").set_library("redis-py", "8.2.1");
+    client.assert_replies("INCR a", "1");
+    let clients = connect_to_others(&cluster, "ioredis");
+    drain_owner(&cluster, "a");
+    select_clients(&cluster, clients)[0].assert_replies("INCR a", "2");
+}
+
+#[test]
+fn planned_move_after_a_takeover_refuses_no_write() {
+    let cluster = Cluster::builder().compute_nodes(4).start();
+    let clients = connect_to_others(&cluster, "ioredis");
+    kill_owner(&cluster);
+    drain_owner(&cluster, "a");
+    select_clients(&cluster, clients)[0].assert_replies("INCR a", "1");
+}
+
+#[test]
+fn write_that_awaits_the_end_of_a_storage_outage_is_refused() {
+    let cluster = start_single_node();
+    let connect = |library| Client::connect_to_first(&cluster).set_library(library, "6.2.0");
+    connect("ioredis").assert_replies("SET a 0", "+OK");
+    cluster.find_nodes(Role::Storage)[..2].iter().for_each(|&index| cluster.pause(index));
+    wait_until("the node has closed its connections", DEFAULT_TIMEOUT, || {
+        cluster.read_log(cluster.find_nodes(Role::Compute)[0]).contains("no slot has a lease")
+    });
+    let mut client = connect("ioredis");
+    client.send("INCR a");
+    resume_storage(&cluster);
+    let reply = client.receive();
+    let code = reply.as_error().and_then(|error| error.split(' ').next());
+    assert!(matches!(code, Some("UNKNOWNOUTCOME" | "CLUSTERDOWN")), "INCR returned {reply:?}");
+    client.wait_for_reply("SET a 5 GET", "\"0\"");
+}
