@@ -17,6 +17,7 @@ use crate::record_file::RecordFiles;
 use crate::recovery::recover;
 use crate::slot_table::SlotTable;
 use crate::statistics::{Counters, EngineStatistics, SharedU64};
+use crate::subscriptions::Subscriptions;
 use crate::wal::Wal;
 
 const MIN_BLOCKS_PER_TRANSFER: usize = 32;
@@ -52,6 +53,11 @@ pub(crate) struct Shared<F: FileSystem> {
     pub min_retained_wal_bytes: SharedU64,
     /// See [`Engine::set_unarchived_position`]. `u64::MAX` stands for `None`.
     pub unarchived_position: SharedU64,
+    /// See [`Engine::retain_for_readers`]. `u64::MAX` stands for `None`.
+    pub reader_position: SharedU64,
+    /// The limit for the segments from `reader_position` on, and again for their record files.
+    pub max_reader_bytes: SharedU64,
+    pub subscriptions: Subscriptions,
     /// See [`Engine::set_memtable_factor`].
     pub memtable_factor: SharedU64,
     /// The highest `memtable_factor` since the end of the last flush.
@@ -95,9 +101,12 @@ impl<F: FileSystem> Shared<F> {
 
     /// Retention follows the data size, because a snapshot is cheaper than a much longer log.
     pub fn get_retained_wal_bytes(&self) -> u64 {
+        let reader_bytes =
+            self.wal.durable_position.get().saturating_sub(self.reader_position.get());
         let retained_bytes = (self.counters.live_bytes.get() / 8)
             .max(self.config.max_unflushed_wal_bytes)
             .max(self.min_retained_wal_bytes.get())
+            .max(reader_bytes.min(self.max_reader_bytes.get()))
             .min(self.config.max_retained_wal_bytes);
         if !self.is_disk_full.load(Ordering::Relaxed) {
             return retained_bytes;

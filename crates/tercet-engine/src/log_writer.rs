@@ -102,6 +102,7 @@ impl<F: FileSystem> LogWriter<F> {
         let fences = writes.iter().filter(|write| matches!(write, LogWrite::Fence { .. }));
         self.shared.fenced_slots.lock().extend(fences.map(LogWrite::slot));
         self.shared.applied_position.set(self.wal_position());
+        self.shared.subscriptions.publish_writes(writes);
         Ok(())
     }
 
@@ -173,6 +174,8 @@ impl<F: FileSystem> LogWriter<F> {
             },
             !resets.is_empty(),
         )?;
+        let slots = Vec::from_iter(resets.iter().map(|(reset, _)| reset.slot));
+        self.shared.subscriptions.publish_reset(&slots);
         for (sequence, (reset, section)) in (first_sequence..).zip(resets) {
             self.uncommitted_files.retain(|file| file.slot != reset.slot);
             let mut data = self.shared.slots.lock(reset.slot);

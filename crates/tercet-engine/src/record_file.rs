@@ -179,9 +179,13 @@ impl<F: FileSystem> Shared<F> {
     /// gone or the files exceed `max_bytes`. Returns whether it did.
     pub(crate) fn remove_expired_record_file(&self, max_bytes: u64) -> bool {
         let Self { wal, record_files, .. } = self;
-        let mut end_position = wal.replay_position.get();
-        if record_files.count_bytes() <= max_bytes {
-            end_position = end_position.min(wal.get_segment_range().start * wal.segment_bytes);
+        let (byte_count, mut end_position) =
+            (record_files.count_bytes(), wal.replay_position.get());
+        let wal_start = wal.get_segment_range().start * wal.segment_bytes;
+        if byte_count <= max_bytes {
+            end_position = end_position.min(wal_start);
+        } else if byte_count <= self.max_reader_bytes.get() {
+            end_position = end_position.min(wal_start.max(self.reader_position.get()));
         }
         let expired = record_files.0.lock().pop_front_if(|(position, _)| *position < end_position);
         let Some((_, reference)) = expired else { return false };

@@ -12,6 +12,8 @@ use crate::fs::FileSystem;
 
 /// The share of the reserve that only fences, removals and their flushes may use.
 const FLOOR_DIVISOR: u64 = 8;
+/// The share of the space that the data leaves which readers may hold in segments, and again in record files.
+const READER_DIVISOR: u64 = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct FreeSpace {
@@ -21,6 +23,8 @@ pub struct FreeSpace {
     pub spare_bytes: u64,
     /// The same without the limit of `max_disk_usage_bytes`.
     pub(crate) physical_spare_bytes: u64,
+    /// What can be written before `is_full` holds.
+    surplus_bytes: u64,
     /// Only the reserve and the room for compaction are left.
     pub is_full: bool,
     /// Half of the reserve is used too.
@@ -58,9 +62,20 @@ impl<F: FileSystem> Engine<F> {
             available_bytes,
             spare_bytes: find_spare_bytes(available_bytes),
             physical_spare_bytes: find_spare_bytes(physical_bytes),
+            surplus_bytes: reserve_bytes.saturating_sub(config.reserved_bytes),
             is_full: reserve_bytes < config.reserved_bytes,
             is_exhausted: reserve_bytes < config.reserved_bytes / 2,
         })
+    }
+
+    /// Retains the WAL from `position` on for readers, within `max_retained_wal_bytes`. They get at most
+    /// half of the space that the data leaves in `space`, so the caller must repeat this as the data grows.
+    pub fn retain_for_readers(&self, position: Option<u64>, space: FreeSpace) {
+        let shared = &self.shared;
+        let unused_bytes = space.surplus_bytes.saturating_add(shared.get_wal_bytes());
+        let max_bytes = (unused_bytes / READER_DIVISOR).min(shared.config.max_retained_wal_bytes);
+        shared.max_reader_bytes.set(if space.is_full { 0 } else { max_bytes });
+        shared.reader_position.set(position.unwrap_or(u64::MAX));
     }
 
     /// Checks whether only the reserved space is left, in which case the caller must accept only

@@ -93,8 +93,7 @@ impl<F: FileSystem> Engine<F> {
         pacer: &Pacer,
         emit: &mut dyn FnMut(ReadItem) -> ControlFlow<()>,
     ) {
-        let mut output =
-            LogOutput { records: Vec::new(), end_items: Vec::new(), emit, is_cancelled: false };
+        let mut output = LogOutput::new(emit);
         let mut starts: BTreeMap<_, _> =
             starts.iter().map(|&(slot, lsn)| (slot, lsn.max(1))).collect();
         // Another round is needed only if a flush completes during the WAL pass.
@@ -216,15 +215,19 @@ impl<F: FileSystem> Engine<F> {
     }
 }
 
-struct LogOutput<'a> {
+pub(super) struct LogOutput<'a> {
     records: Vec<u8>,
     /// Items that must follow `records`.
-    end_items: Vec<ReadItem>,
+    pub end_items: Vec<ReadItem>,
     emit: &'a mut dyn FnMut(ReadItem) -> ControlFlow<()>,
-    is_cancelled: bool,
+    pub is_cancelled: bool,
 }
 
-impl LogOutput<'_> {
+impl<'a> LogOutput<'a> {
+    pub fn new(emit: &'a mut dyn FnMut(ReadItem) -> ControlFlow<()>) -> Self {
+        Self { records: Vec::new(), end_items: Vec::new(), emit, is_cancelled: false }
+    }
+
     fn add_records(&mut self, records: &[u8]) {
         self.records.extend_from_slice(records);
         if self.records.len() >= ITEM_BYTES {
@@ -235,7 +238,7 @@ impl LogOutput<'_> {
 
     /// Like [`Self::add_records`], without a copy of large `records`. One record can have 512 MiB,
     /// and several readers ask for it during a takeover.
-    fn add_shared_records(&mut self, records: Bytes) {
+    pub fn add_shared_records(&mut self, records: Bytes) {
         if records.len() < ITEM_BYTES {
             return self.add_records(&records);
         }
@@ -243,7 +246,7 @@ impl LogOutput<'_> {
         self.emit_item(ReadItem::Records(RecordBatch(records)));
     }
 
-    fn emit_items(&mut self) {
+    pub fn emit_items(&mut self) {
         let records = std::mem::take(&mut self.records);
         let records = (!records.is_empty()).then(|| ReadItem::Records(RecordBatch(records.into())));
         for item in records.into_iter().chain(std::mem::take(&mut self.end_items)) {

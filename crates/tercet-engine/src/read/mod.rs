@@ -1,6 +1,7 @@
 //! The read interface. A reader holds a slot's lock only to take a snapshot of it.
 
 mod fetch;
+mod follow;
 mod large_keys;
 mod log;
 mod output;
@@ -10,6 +11,7 @@ mod scan;
 mod wal_index;
 
 pub use fetch::Fetch;
+pub use follow::LogFollower;
 pub use scan::{ScanRequest, ScanSnapshot, Scanner};
 pub use wal_index::WalIndex;
 

@@ -1,5 +1,6 @@
 mod compatibility;
 mod faults;
+mod following;
 mod histories;
 mod model;
 mod randomized;
