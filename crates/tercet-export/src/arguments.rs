@@ -4,6 +4,8 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use tercet_archive::catalog::list_backup_names;
+use tercet_archive::{Location, LocationArgs, LocationOptions};
 use tercet_loader::{ClientArgs, Connector};
 use tercet_net::NetworkConfig;
 use tercet_rdb::{Dialect, ListpackSuffix};
@@ -55,6 +57,13 @@ pub struct ExportArgs {
     #[arg(long, value_name = "FILE", conflicts_with_all = ["rdb", "verify", "overwrite"])]
     pub(crate) from_lsn_file: Option<PathBuf>,
 
+    /// Location of this cluster's continuous backup. Records that the storage nodes have dropped are read from it
+    #[arg(long, value_name = "LOCATION", conflicts_with_all = ["rdb", "verify"])]
+    backup_location: Option<String>,
+
+    #[command(flatten)]
+    location_options: LocationOptions,
+
     /// ACL user on the target
     #[arg(long, value_name = "NAME", requires = "target_password_file")]
     target_user: Option<String>,
@@ -93,6 +102,21 @@ fn parse_slots(text: &str) -> Result<RangeInclusive<u16>> {
 }
 
 impl ExportArgs {
+    /// Lists the location, so that a mistake shows now and not when the backup is needed.
+    pub(crate) async fn open_backup_location(&self) -> Result<Option<Location>> {
+        let Some(location) = self.backup_location.clone() else { return Ok(None) };
+        let location = Location::open(
+            &LocationArgs { location, options: self.location_options.clone() },
+            false,
+        )?;
+        ensure!(
+            !list_backup_names(&location).await?.is_empty(),
+            "--backup-location {} has no backups",
+            location.name
+        );
+        Ok(Some(location))
+    }
+
     pub(crate) fn create_target_connector(&self) -> Result<Connector> {
         Connector::default()
             .with_login(self.target_user.as_deref(), self.target_password_file.as_deref())?

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use anyhow::{Result, bail};
 use tercet_data::stream::StreamId;
-use tercet_import::Libraries;
+use tercet_migration::Libraries;
 use tercet_rdb::{Dialect, HashField, ListpackSuffix, MAX_REDIS_FIELD_DEADLINE_MS, RdbValue};
 
 pub fn limit_field_deadline(deadline_ms: u64, dialect: Dialect) -> u64 {

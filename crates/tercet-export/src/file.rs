@@ -12,10 +12,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use sha1::{Digest, Sha1};
-use tercet_backup::{Item, ItemSink, Source, visit_keys};
-use tercet_import::{Libraries, print_line, run_with_progress};
+use tercet_archive::visit_keys;
 use tercet_loader::{ClusterClient, StopSignals, quote_bytes};
+use tercet_migration::{Libraries, print_line, run_with_progress};
 use tercet_rdb::{Dialect, EncodedEntries, FileWriter, ListpackSuffix, ValueFormat};
+use tercet_reader::{Item, ItemSink, RoundOptions, Source};
 use tokio::task::block_in_place;
 
 use crate::compatibility::{check_libraries, depends_on_listpack_suffix, limit_field_deadlines};
@@ -166,7 +167,9 @@ pub async fn export_file(
             (output.slot_count.load(Relaxed), output.key_count.load(Relaxed));
         format!("Wrote {slot_count} of {} slots, {key_count} keys.", slots.len())
     };
-    let read = run_with_progress(source.read_slots(&positions, create_sink), format_progress);
+    let options = RoundOptions::default();
+    let read =
+        run_with_progress(source.read_slots(&positions, &options, create_sink), format_progress);
     stop_signals.run(read).await.with_context(describe_failure)?;
 
     let complete = || {

@@ -12,9 +12,10 @@ mod snapshot;
 
 use anyhow::{Context, Result, bail};
 pub use arguments::ExportArgs;
-use tercet_backup::Source;
-use tercet_import::{Direction, Peer, Shard, verify_peer};
 use tercet_loader::{ClusterClient, Connector, connect_to_cluster};
+use tercet_migration::topology::Shard;
+use tercet_migration::verify::{Direction, Peer, verify_peer};
+use tercet_reader::Source;
 
 pub fn run_export(args: ExportArgs) -> Result<()> {
     let runtime = tokio::runtime::Runtime::new()?;
@@ -50,6 +51,7 @@ async fn select_mode(args: &ExportArgs) -> Result<()> {
             if args.verify {
                 return verify(Peer::Shards(shards)).await;
             }
+            let source = Source { archive: args.open_backup_location().await?, ..source };
             live::export_live(args, shards, source, &client).await
         }
         (None, None) => bail!("pass --rdb FILE or --target HOST:PORT"),

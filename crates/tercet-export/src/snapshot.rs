@@ -1,13 +1,14 @@
 //! Assembly of the snapshots that one storage node sends, one slot after another.
 
 use anyhow::{Context, Result};
-use tercet_backup::{Item, apply_effects};
+use tercet_archive::apply_effects;
 use tercet_data::{KeyHasher, SlotTable};
-use tercet_log::{Lsn, Slot};
+use tercet_log::Slot;
+use tercet_reader::{Item, Position};
 
 pub struct Snapshot {
     pub slot: Slot,
-    pub lsn: Lsn,
+    pub position: Position,
     pub table: SlotTable,
 }
 
@@ -27,11 +28,11 @@ impl SnapshotBuilder {
             Item::Effects { ref effects, .. } => {
                 apply_effects(self.0.as_mut().with_context(describe_missing)?, effects)?;
             }
-            Item::SnapshotEnd { slot, lsn } => {
+            Item::SnapshotEnd { slot, position } => {
                 let table = self.0.take().with_context(describe_missing)?;
-                return Ok(Some(Snapshot { slot, lsn, table }));
+                return Ok(Some(Snapshot { slot, position, table }));
             }
-            Item::Record { .. } => {}
+            Item::Record(_) => {}
         }
         Ok(None)
     }

@@ -1,67 +1,25 @@
 //! Import of RDB files.
 
 use std::collections::HashSet;
-use std::fs::File;
-use std::io::{BufRead, BufReader, Read};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tercet_loader::{ClusterClient, quote_bytes};
+use tercet_migration::key_hashes::{KeyHashes, hash_key};
+use tercet_migration::rdb_input::{FileInput, MAX_CONCURRENT_FILES, read_files};
+use tercet_migration::{Libraries, print_line, run_with_progress};
 
-use crate::key_hashes::{KeyHashes, hash_key};
-use crate::session::{Session, run_with_progress};
+use crate::ImportArgs;
+use crate::session::Session;
 use crate::source::snapshot::{check_snapshot, import_snapshot};
-use crate::{ImportArgs, Libraries, print_line};
 
-pub const MAX_CONCURRENT_FILES: usize = 8;
-const READ_BUFFER_BYTES: usize = 256 << 10;
 /// Far more than the number of 64-bit hashes that can collide by chance.
 const MAX_COMPARED_HASHES: usize = 1024;
-
-pub type FileInput = BufReader<Box<dyn Read>>;
-
-/// Removes the compression of a whole file, which Valkey 9.2 can apply.
-fn open_file(path: &Path) -> Result<Box<dyn Read>> {
-    const ENVELOPE_BYTES: usize = 7;
-    let mut input = BufReader::new(File::open(path)?);
-    let &[b'V', b'C', b'S', 1, codec, 0, 1, ..] = input.fill_buf()? else {
-        return Ok(Box::new(input));
-    };
-    input.consume(ENVELOPE_BYTES);
-    Ok(match codec {
-        1 => Box::new(lz4_flex::frame::FrameDecoder::new(input)),
-        2 => Box::new(zstd::Decoder::with_buffer(input)?),
-        _ => bail!("compression codec {codec} is not supported"),
-    })
-}
-
-/// Calls `read_file` for each file, on at most `thread_count` threads.
-pub async fn read_files(
-    paths: &[PathBuf],
-    thread_count: usize,
-    read_file: impl Fn(&mut FileInput) -> Result<()> + Clone + Send + 'static,
-) -> Result<()> {
-    let read_path = async |path: &PathBuf| {
-        let (owned_path, read_file) = (path.clone(), read_file.clone());
-        let reader = tokio::task::spawn_blocking(move || {
-            let mut input = BufReader::with_capacity(READ_BUFFER_BYTES, open_file(&owned_path)?);
-            read_file(&mut input)?;
-            ensure!(
-                input.fill_buf()?.is_empty(),
-                "data follows the end of the RDB file, as in an append-only file or in concatenated files"
-            );
-            Ok(())
-        });
-        reader.await?.with_context(|| path.display().to_string())
-    };
-    stream::iter(paths).map(Ok).try_for_each_concurrent(thread_count, &read_path).await
-}
 
 /// Checks the files, and calls `handle_key` for each key that expires after `expiry_time_ms`.
 async fn check_keys(

@@ -9,22 +9,22 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
-use tercet_backup::Source;
 use tercet_loader::{
     ClusterClient, ReplacementWriter, StopSignals, release_import_clock, set_import_clock,
 };
+use tercet_migration::lsn_file::{ShardPositions, write_lsn_file};
+use tercet_migration::replication::Position;
+use tercet_migration::topology::{Info, Shard};
+use tercet_migration::{Libraries, print_line, run_with_progress};
+use tercet_reader::Source;
 use tercet_resp::hash_slot;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use crate::libraries::Libraries;
-use crate::lsn_file::{ShardPositions, write_lsn_file};
+use crate::ImportArgs;
 use crate::preflight::check_shard;
-use crate::session::{POLL_INTERVAL, Session, Sink, run_with_progress};
+use crate::session::{POLL_INTERVAL, Session, Sink};
 use crate::source::follower::{Follower, Progress};
-use crate::source::replication::Position;
-use crate::source::topology::{Info, Shard};
 use crate::uncertain_keys::{Versions, fetch_versions, find_equal_hashes};
-use crate::{ImportArgs, print_line};
 
 /// A cut-over is refused unless the source has taken no write for this long.
 const QUIET_PERIOD: Duration = Duration::from_millis(200);

@@ -9,24 +9,17 @@ mod arguments;
 mod expiring_hashes;
 mod files;
 mod follow;
-mod key_hashes;
-mod libraries;
-mod lsn_file;
 mod preflight;
 mod session;
 mod source;
 mod uncertain_keys;
-mod verify;
 
 use anyhow::{Context, Result, ensure};
 pub use arguments::ImportArgs;
-pub use libraries::Libraries;
-pub use lsn_file::LsnFile;
-pub use session::run_with_progress;
-pub use source::topology::{Info, Shard};
-use tercet_backup::Source;
 use tercet_loader::{ClusterClient, Connector, connect_to_cluster};
-pub use verify::{Direction, Peer, verify_peer};
+use tercet_migration::topology::Shard;
+use tercet_migration::verify::{Direction, Peer, verify_peer};
+use tercet_reader::Source;
 
 /// More threads than this only contend for the queue.
 const MAX_WRITER_THREADS: usize = 8;
@@ -63,10 +56,4 @@ async fn select_mode(args: &ImportArgs) -> Result<()> {
         return verify(Peer::Shards(shards)).await;
     }
     follow::follow_source(args, shards, client, &Source::new(network, controller)).await
-}
-
-/// Unlike `println!`, this does not end a migration because the reader of its output has exited.
-pub fn print_line(line: impl std::fmt::Display) {
-    use std::io::Write;
-    _ = writeln!(std::io::stdout(), "{line}");
 }

@@ -3,14 +3,14 @@
 use anyhow::{Context, Result, bail, ensure};
 use tercet_commands::find_command;
 use tercet_loader::{Connection, Retry};
+use tercet_migration::print_line;
+use tercet_migration::topology::{Info, Shard, read_text};
+use tercet_migration::upstream::Upstream;
 use tercet_resp::Value;
 
-use crate::print_line;
 use crate::source::commands::is_translated_command;
 use crate::source::follower::MAX_SNAPSHOT_COUNT;
 use crate::source::snapshot::check_snapshot;
-use crate::source::topology::{Info, Shard, read_text};
-use crate::source::upstream::Upstream;
 
 pub async fn check_shard(shard: &Shard) -> Result<()> {
     let check = async {

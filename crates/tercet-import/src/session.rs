@@ -9,13 +9,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tercet_loader::{ClusterClient, Loader, LoaderConfig, WriteQueue};
+use tercet_migration::{Libraries, print_line};
 use tercet_resp::SLOT_COUNT;
 
-use crate::libraries::Libraries;
+use crate::ImportArgs;
 use crate::uncertain_keys::UncertainKeys;
-use crate::{ImportArgs, print_line};
 
-pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Where reader threads put their results.
@@ -111,22 +110,5 @@ impl Session {
             print_line(format_args!("{lost_reply_count} transactions committed without a reply."));
         }
         result.context("the import is incomplete")
-    }
-}
-
-/// Runs `work`, and prints a line at each [`PROGRESS_INTERVAL`].
-pub async fn run_with_progress<T>(
-    work: impl Future<Output = T>,
-    format_progress: impl AsyncFn() -> String,
-) -> T {
-    let report = async {
-        loop {
-            tokio::time::sleep(PROGRESS_INTERVAL).await;
-            print_line(format_progress().await);
-        }
-    };
-    tokio::select! {
-        result = work => result,
-        result = report => result,
     }
 }

@@ -7,14 +7,14 @@ use anyhow::Result;
 use parking_lot::{Mutex, MutexGuard};
 use tercet_commands::{KeyFlags, resolve_command};
 use tercet_loader::{BATCH_BYTES, ClusterClient, UnconfirmedKeys, check_transient_errors};
+use tercet_migration::rdb_input::read_snapshot;
+use tercet_migration::topology::Shard;
+use tercet_migration::upstream::Upstream;
+use tercet_migration::verify::{Version, build_version_query, parse_version};
 use tercet_rdb::{HashField, RdbValue};
 
 use crate::expiring_hashes::ExpiringHashes;
 use crate::source::commands::SourceState;
-use crate::source::snapshot::read_snapshot;
-use crate::source::topology::Shard;
-use crate::source::upstream::Upstream;
-use crate::verify::{Version, build_version_query, parse_version};
 
 #[derive(Clone, Copy, PartialEq)]
 enum KeyState {

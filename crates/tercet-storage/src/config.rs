@@ -30,7 +30,7 @@ pub struct StorageConfig {
     #[arg(long, value_name = "SIZE", default_value = "64MiB", value_parser = parse_positive_size)]
     pub memtable_size: ByteSize,
 
-    /// Most WAL bytes that are kept so that a lagging peer can catch up without snapshots
+    /// Most WAL bytes that are kept so that a lagging peer, backup or export can catch up without snapshots
     #[arg(long, value_name = "SIZE", default_value = "4GiB")]
     pub max_retained_wal: ByteSize,
 

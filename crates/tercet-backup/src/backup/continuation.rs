@@ -2,6 +2,8 @@
 
 use anyhow::Result;
 use futures_util::future::join_all;
+use tercet_archive::{Location, is_damage};
+use tercet_reader::{LogGap, Source};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
@@ -10,9 +12,6 @@ use super::progress::Progress;
 use super::resumption::find_previous_backups;
 use super::schedule::Schedule;
 use super::{BackupArgs, MAX_RETRY_INTERVAL};
-use crate::failure::is_damage;
-use crate::location::Location;
-use crate::reader::{LogGap, Source};
 
 pub struct Continuation<'a> {
     pub args: &'a BackupArgs,

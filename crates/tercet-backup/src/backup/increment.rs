@@ -8,9 +8,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
+use tercet_archive::Location;
+use tercet_archive::format::{
+    Checkpoint, FORMAT_3_CLUSTER_VERSION, Frame, Manifest, compute_digests, format_checkpoint_path,
+    format_manifest_path,
+};
 use tercet_loader::CONTROLLER_TIMEOUT;
 use tercet_log::{Lsn, Slot, SlotRange};
 use tercet_net::clock::read_wall_clock_ms;
+use tercet_reader::{
+    Cut, ItemSink, MAX_DIFFERENCE_MS, Position, Round, RoundOptions, Source, estimate_time_ms,
+};
 use tokio::time::{sleep, timeout};
 
 use super::BackupArgs;
@@ -19,16 +27,14 @@ use super::object_writer::{Destination, ObjectWriter};
 use super::progress::Progress;
 use super::reservation::Reservation;
 use super::resumption::acquire_continuation;
-use crate::format::{
-    Checkpoint, Frame, Manifest, compute_digests, format_checkpoint_path, format_manifest_path,
-};
-use crate::location::Location;
-use crate::reader::{Cut, ItemSink, MAX_DIFFERENCE_MS, Round, Source, estimate_time_ms};
+use super::schedule::MAX_URGENT_INTERVAL;
 
 /// Archiving goes on without the controllers, so most increments wait only this long for them.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Each further one means that the log has expired during the previous round.
 const MAX_ROUND_COUNT: usize = 10;
+/// Between two manifests with an `lsn_index`. A reader reads up to this much that it does not need.
+const LSN_INDEX_INTERVAL_BYTES: u64 = 1 << 30;
 
 /// What an increment adds to its backup.
 #[derive(Clone, Copy)]
@@ -46,6 +52,7 @@ pub struct IncrementSummary {
 pub struct BackupWriter {
     pub name: String,
     source: Source,
+    options: RoundOptions,
     /// The longest time without progress, whatever the cause.
     progress_timeout: Duration,
     is_continuous: bool,
@@ -56,6 +63,8 @@ pub struct BackupWriter {
     checkpoint: Checkpoint,
     /// [`Round::end_lsns`] of that increment.
     end_lsns: BTreeMap<Slot, Lsn>,
+    /// `stored_bytes` at this writer's last `lsn_index`.
+    indexed_bytes: Option<u64>,
     /// [`Source::dispute_count`] at the end of that increment.
     dispute_count: u64,
     /// A failed write may still take effect, so it is repeated with the same contents.
@@ -92,8 +101,10 @@ impl BackupWriter {
             timeout(args.progress_timeout, acquire_continuation(location, path, *last_increment));
         let (reservation, checkpoint) = acquire.await??;
         metadata.rebase_changes(&checkpoint.metadata_digests, checkpoint.metadata_confirmed_ms);
-        let source = Source { takes_snapshots: false, verifies_positions: true, ..source };
-        Ok(Self::new(args, source, reservation, checkpoint, metadata, progress))
+        let mut writer = Self::new(args, source, reservation, checkpoint, metadata, progress);
+        writer.options =
+            RoundOptions { takes_snapshots: false, verifies_positions: true, ..writer.options };
+        Ok(writer)
     }
 
     fn new(
@@ -109,11 +120,18 @@ impl BackupWriter {
             destination: Destination {
                 reservation,
                 increment: checkpoint.next_increment,
+                is_format_3: false,
                 next_object_index: Arc::default(),
                 upload_notifier: Arc::default(),
                 snapshot_retry_timeout: args.progress_timeout,
             },
             progress_timeout: args.progress_timeout,
+            options: RoundOptions {
+                log_read_interval: Some(args.archive_interval.min(MAX_URGENT_INTERVAL)),
+                reads_tails: true,
+                ..RoundOptions::default()
+            },
+            indexed_bytes: None,
             is_continuous: args.continuous,
             end_lsns: BTreeMap::new(),
             progress,
@@ -155,9 +173,12 @@ impl BackupWriter {
     /// The time separates writes only as well as the clocks agree. So the last increment has two rounds,
     /// and the first decides without a clock which writes were acknowledged before it.
     async fn read_rounds(&self, is_last: bool) -> Result<(u64, bool, Round<Vec<Frame>>)> {
+        let Checkpoint { lsns, epochs, .. } = &self.checkpoint;
+        let find_position = |(&slot, lsn): (&Slot, &Option<Lsn>)| {
+            (slot, lsn.map(|lsn| Position { lsn, epoch: epochs.get(&slot).copied() }))
+        };
         let mut previous = Round {
-            positions: self.checkpoint.lsns.clone(),
-            epochs: self.checkpoint.epochs.clone(),
+            positions: lsns.iter().map(find_position).collect(),
             outputs: Vec::new(),
             has_snapshots: false,
             end_lsns: self.end_lsns.clone(),
@@ -168,8 +189,8 @@ impl BackupWriter {
             let time_ms = *self.source.read_clock().await?.start();
             let is_undisputed = self.source.dispute_count.load(Relaxed) == dispute_count;
             let cut = is_undisputed.then(|| Arc::new(Cut { time_ms, min_lsns: previous.end_lsns }));
-            let source = Source { reads_tails: true, cut, ..self.source.clone() };
-            let read = source.read_checked_slots(&previous.positions, &previous.epochs, || {
+            let options = RoundOptions { cut, ..self.options.clone() };
+            let read = self.source.read_slots(&previous.positions, &options, || {
                 ObjectWriter::new(self.destination.clone())
             });
             let confirm = async {
@@ -194,6 +215,8 @@ impl BackupWriter {
 
     /// Uploads the data, and sets `pending_manifest`.
     async fn copy_increment(&mut self, is_last: bool) -> Result<IncrementSummary> {
+        let cluster_version = self.source.controller.get_topology().get_cluster_version();
+        self.destination.is_format_3 = cluster_version >= FORMAT_3_CLUSTER_VERSION;
         let (start_ms, is_metadata_confirmed, round) = self.read_rounds(is_last).await?;
         let (source, mut tail_writer) = (&self.source, ObjectWriter::new(self.destination.clone()));
         for item in round.tail_items {
@@ -212,6 +235,19 @@ impl BackupWriter {
         }
         let metadata_confirmed_ms = extension.metadata_confirmed_ms;
         let is_metadata_confirmed = metadata_confirmed_ms == start_ms;
+        let lsns: BTreeMap<_, _> =
+            round.positions.iter().map(|(&slot, at)| (slot, at.map(|at| at.lsn))).collect();
+        let lsn_index = self.destination.is_format_3.then(|| {
+            let stored_bytes = self.checkpoint.stored_bytes;
+            let is_due = self
+                .indexed_bytes
+                .is_none_or(|bytes| stored_bytes - bytes >= LSN_INDEX_INTERVAL_BYTES);
+            if !self.is_continuous || !is_due && !round.has_snapshots {
+                return Vec::new();
+            }
+            self.indexed_bytes = Some(stored_bytes);
+            lsns.values().map(|lsn| lsn.unwrap_or(Lsn::MAX)).collect()
+        });
         let manifest = Manifest {
             cluster_id: source.cluster_id.0,
             start_ms,
@@ -220,6 +256,7 @@ impl BackupWriter {
             metadata: Default::default(),
             frames: round.outputs.concat(),
             extension: Some(extension),
+            lsn_index,
             is_time_disputed: dispute_count != self.dispute_count,
         };
         if manifest.is_time_disputed {
@@ -246,7 +283,11 @@ impl BackupWriter {
         self.pending_manifest = Some((encoded.into(), summary));
         self.dispute_count = dispute_count;
         self.end_lsns = round.end_lsns;
-        let (lsns, epochs) = (round.positions, round.epochs);
+        let epochs = round
+            .positions
+            .iter()
+            .filter_map(|(&slot, at)| Some((slot, at.as_ref()?.epoch?)))
+            .collect();
         self.checkpoint = Checkpoint {
             next_increment: self.destination.increment + 1,
             lsns,

@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tercet_archive::format::{Extension, Metadata, MetadataChange, compute_digests};
 use tercet_cluster::CLUSTER_KEY_PREFIX;
 use tercet_cluster::status::BackupStatus;
 use tercet_controller_client::ControllerClient;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
-
-use crate::format::{Extension, Metadata, MetadataChange, compute_digests};
 
 /// A change is known to lie between the last confirmation and its arrival.
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(200);

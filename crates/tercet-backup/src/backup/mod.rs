@@ -20,15 +20,15 @@ use continuation::Continuation;
 use increment::{BackupWriter, IncrementSummary};
 use progress::Progress;
 use retention::delete_old_backups;
-use schedule::{MAX_URGENT_INTERVAL, Schedule};
+use schedule::Schedule;
+use tercet_archive::{Location, LocationArgs};
 use tercet_loader::{CONTROLLER_TIMEOUT, connect_to_cluster};
 use tercet_net::NetworkConfig;
+use tercet_reader::{NamedPosition, Source};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-
-use crate::location::{Location, LocationArgs};
-use crate::reader::Source;
+use xxhash_rust::xxh3::xxh3_64;
 
 const INCREMENTS_PER_REPORT: u32 = 5;
 /// Well below the time after which the cluster stops keeping the log for a silent backup.
@@ -79,11 +79,8 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(async {
         let (network, controller) = connect_to_cluster(&args.network).await?;
-        let source = Source {
-            retry_timeout: args.storage_timeout,
-            log_read_interval: Some(args.archive_interval.min(MAX_URGENT_INTERVAL)),
-            ..Source::new(network, controller)
-        };
+        let source =
+            Source { retry_timeout: args.storage_timeout, ..Source::new(network, controller) };
         let progress = Progress::new(source.clone(), args.continuous);
         if args.continuous {
             tokio::spawn(source.clone().watch_clocks());
@@ -163,6 +160,8 @@ async fn archive_continuously(
     let (is_created_sender, is_created) = watch::channel(false);
     let first = BackupWriter::create(args, source.clone(), location, progress.clone()).await?;
     let schedule = &Schedule::start(source.controller.clone());
+    let position_name = format!("backup-{:016x}", xxh3_64(location.name.as_bytes()));
+    let position = &NamedPosition::register(source, &position_name).await;
     let first_name = first.name.clone();
     let create_first = async {
         let (backup, _) = write_snapshot(args, location, first).await?;
@@ -191,7 +190,7 @@ async fn archive_continuously(
             };
             let is_due = || start.elapsed() >= retry_delay.unwrap_or(args.snapshot_interval);
             tokio::select! {
-                result = archive_until(args, schedule, &mut backup, is_due, Phase::Steady) => result.map(drop)?,
+                result = archive_until(args, schedule, &mut backup, is_due, Phase::Steady(position)) => result.map(drop)?,
                 () = delete_meanwhile => {}
             }
             // The old backup continues past the end of the new snapshot, which leaves no gap.
@@ -229,9 +228,9 @@ async fn archive_continuously(
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Phase {
-    Steady,
+#[derive(Clone, Copy)]
+enum Phase<'a> {
+    Steady(&'a NamedPosition),
     /// The next backup is taking its snapshot, and can need older records than a report implies.
     Overlapping,
     Exiting,
@@ -244,17 +243,20 @@ async fn archive_until(
     schedule: &Schedule,
     backup: &mut BackupWriter,
     is_done: impl Fn() -> bool,
-    phase: Phase,
+    phase: Phase<'_>,
 ) -> Result<IncrementSummary> {
     let mut first_failure_start = None;
     loop {
         let (is_last, start) = (is_done(), Instant::now());
-        match backup.write_increment(phase == Phase::Exiting).await {
+        match backup.write_increment(matches!(phase, Phase::Exiting)).await {
             Ok(summary) if is_last => return Ok(summary),
             Ok(_) => {
                 first_failure_start = None;
-                if phase == Phase::Steady && schedule.is_urgent() {
-                    backup.progress.request_report();
+                if let Phase::Steady(position) = phase {
+                    position.advance_to(start);
+                    if schedule.is_urgent() {
+                        backup.progress.request_report();
+                    }
                 }
             }
             Err(error) => {

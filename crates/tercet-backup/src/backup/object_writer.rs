@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
+use tercet_archive::format::{Frame, SlotGroup, format_data_path, get_slot_group};
+use tercet_reader::{Item, ItemSink};
 use tokio::sync::Notify;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep};
 
 use super::reservation::Reservation;
-use crate::format::{Frame, Item, SlotGroup, format_data_path, get_slot_group};
-use crate::reader::ItemSink;
 
 const OBJECT_BYTES: usize = 16 << 20;
 const MAX_CONCURRENT_UPLOADS: usize = 3;
@@ -24,6 +24,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 pub struct Destination {
     pub reservation: Reservation,
     pub increment: usize,
+    pub is_format_3: bool,
     /// Never reset, so that a late upload of a failed attempt cannot replace a later object.
     pub next_object_index: Arc<AtomicU32>,
     /// Notified after each upload.
@@ -64,7 +65,7 @@ impl ItemSink for ObjectWriter {
     async fn add_item(&mut self, item: Item) -> Result<()> {
         let items = self.items_by_group.entry(get_slot_group(item.slot())).or_default();
         let previous_length = items.len();
-        postcard::to_io(&item, &mut *items).expect("serialization to a Vec cannot fail");
+        item.encode(self.destination.is_format_3, items);
         self.buffered_bytes += items.len() - previous_length;
         if self.buffered_bytes >= OBJECT_BYTES {
             self.wait_for_uploads(MAX_CONCURRENT_UPLOADS - 1).await?;

@@ -8,12 +8,12 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use tercet_cluster::status::BackupStatus;
 use tercet_loader::CONTROLLER_TIMEOUT;
+use tercet_reader::Source;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
 use super::MAX_REPORT_INTERVAL;
 use super::increment::IncrementSummary;
-use crate::reader::Source;
 
 #[derive(Default)]
 struct Reports {

@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use tercet_archive::Location;
+use tercet_archive::format::{format_backup_name, format_reservation_path};
 use tokio::time::sleep;
-
-use crate::format::{format_backup_name, format_reservation_path};
-use crate::location::Location;
 
 const MAX_ATTEMPTS: u32 = 20;
 

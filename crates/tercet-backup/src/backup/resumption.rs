@@ -1,13 +1,14 @@
 //! Finds where a new command can continue the backups of earlier ones.
 
 use anyhow::{Context, Result, ensure};
+use tercet_archive::catalog::{find_last_increment, find_latest_path, list_backup_names};
+use tercet_archive::format::{
+    Checkpoint, decode_object, format_checkpoint_path, format_continuation_path,
+};
+use tercet_archive::{Location, is_damage};
 use tercet_cluster::ClusterId;
 
 use super::reservation::Reservation;
-use crate::catalog::{find_last_increment, find_latest_path, list_backup_names};
-use crate::failure::is_damage;
-use crate::format::{Checkpoint, decode_object, format_checkpoint_path, format_continuation_path};
-use crate::location::Location;
 
 /// Returns the path and the last increment of the cluster's latest backup other than `new_name`.
 /// If that has only its snapshot, the one before it may not overlap it yet, and is returned too.

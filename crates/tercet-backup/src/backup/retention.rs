@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
-
-use crate::catalog::{Backup, find_latest_path, list_backup_names, list_backup_paths};
-use crate::format::{OBJECT_DIRECTORIES, is_object_name, parse_backup_name};
-use crate::location::Location;
-use crate::reader::Source;
+use tercet_archive::Location;
+use tercet_archive::catalog::{Backup, find_latest_path, list_backup_names, list_backup_paths};
+use tercet_archive::format::{OBJECT_DIRECTORIES, is_object_name, parse_backup_name};
+use tercet_reader::Source;
 
 const MAX_CONCURRENT_DELETIONS: usize = 32;
 /// An incomplete backup names no cluster, and could be another's that is still being written.

@@ -7,6 +7,9 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use tercet_archive::catalog::Backup;
+use tercet_archive::format::{SlotGroup, get_slot_group};
+use tercet_archive::{Location, plan_batches, replay_batch, visit_keys};
 use tercet_data::{KeyHasher, SlotTable};
 use tercet_loader::{ClusterClient, Pipeline, ReplacementWriter, WriteQueue};
 use tercet_log::Slot;
@@ -14,12 +17,7 @@ use tercet_rdb::RdbValue;
 use tokio::task::{JoinSet, spawn_blocking};
 
 use super::RestoreArgs;
-use super::replay::{plan_batches, replay_batch};
 use super::report::Report;
-use crate::catalog::Backup;
-use crate::format::{SlotGroup, get_slot_group};
-use crate::location::Location;
-use crate::table::visit_keys;
 
 /// Bounds the memory of the names.
 const SLOTS_PER_LISTING: usize = 16;

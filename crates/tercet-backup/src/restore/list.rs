@@ -3,13 +3,11 @@
 use std::io::Write;
 
 use anyhow::{Result, ensure};
+use tercet_archive::catalog::{Backup, find_latest_path, list_backup_names};
+use tercet_archive::format::{Manifest, format_time};
+use tercet_archive::{Location, LocationArgs, is_damage};
 use tercet_cluster::ClusterId;
 use tokio::runtime::Runtime;
-
-use crate::catalog::{Backup, find_latest_path, list_backup_names};
-use crate::failure::is_damage;
-use crate::format::{Manifest, format_time};
-use crate::location::{Location, LocationArgs};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ListBackupsArgs {

@@ -2,14 +2,14 @@
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use tercet_archive::catalog::Backup;
+use tercet_archive::format::format_time;
 use tercet_cluster::ChangeTimes;
 use tercet_loader::CONTROLLER_TIMEOUT;
+use tercet_reader::Source;
 use tokio::time::timeout;
 
 use super::RestoreArgs;
-use crate::catalog::Backup;
-use crate::format::format_time;
-use crate::reader::Source;
 
 const FUNCTIONS_KEY: &str = "compute/functions";
 const SCRIPT_KEY_PREFIX: &str = "compute/scripts/";

@@ -4,7 +4,6 @@ mod key_filter;
 mod keys;
 mod list;
 mod metadata;
-mod replay;
 mod report;
 
 use std::io::Write;
@@ -17,16 +16,15 @@ use keys::KeyRestore;
 pub use list::{ListBackupsArgs, run_list_backups};
 use metadata::{ConvertValue, restore_metadata};
 use report::Report;
+use tercet_archive::catalog::{Backup, Selection};
+use tercet_archive::{Location, LocationArgs};
 use tercet_cluster::ClusterId;
 use tercet_loader::{
     ClientArgs, ClusterClient, Connector, Loader, LoaderConfig, connect_to_cluster,
 };
 use tercet_net::NetworkConfig;
+use tercet_reader::Source;
 use tokio::runtime::Runtime;
-
-use crate::catalog::{Backup, Selection};
-use crate::location::{Location, LocationArgs};
-use crate::reader::Source;
 
 const NONEMPTY_CLUSTER_ADVICE: &str =
     "restore into an empty cluster, or pass --overwrite or --exact";

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::fmt::Write;
 
+use tercet_archive::format::format_time;
 use tercet_loader::quote_bytes;
 
 use super::RestoreArgs;
-use crate::format::format_time;
 
 const MAX_LISTED_KEY_COUNT: usize = 1000;
 

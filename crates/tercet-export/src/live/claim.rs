@@ -5,10 +5,10 @@
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use tercet_backup::Source;
-use tercet_import::Info;
 use tercet_loader::Pipeline;
 use tercet_log::Slot;
+use tercet_migration::topology::Info;
+use tercet_reader::Source;
 use tercet_resp::{SLOT_COUNT, Value};
 use tokio::time::timeout;
 

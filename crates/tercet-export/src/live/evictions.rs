@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use tercet_import::Info;
 use tercet_loader::Pipeline;
+use tercet_migration::topology::Info;
 
 use super::target::Target;
 

@@ -7,6 +7,7 @@
 
 mod claim;
 mod evictions;
+mod following;
 mod script;
 mod target;
 mod translation;
@@ -20,21 +21,19 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use evictions::EvictionDetector;
-use futures_util::FutureExt;
 use target::SlotContents;
-use tercet_backup::Source;
-use tercet_import::{Libraries, LsnFile, Shard, print_line, run_with_progress};
 use tercet_loader::{ClusterClient, StopSignals};
+use tercet_migration::lsn_file::LsnFile;
+use tercet_migration::topology::Shard;
+use tercet_migration::{Libraries, print_line, run_with_progress};
+use tercet_reader::{NamedPosition, RoundOptions, Source};
 use tercet_resp::SLOT_COUNT;
-use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{Instant, sleep};
 use writer::{TargetSink, Writer};
 
 use crate::ExportArgs;
 
-const ROUND_INTERVAL: Duration = Duration::from_millis(200);
-/// Finds the writes that the target has lost in slots that get no further ones.
-const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Snapshots pause this often, so that the logs of copied slots are read before they expire.
 const LOG_READ_INTERVAL: Duration = Duration::from_secs(2);
 /// A cut-over is refused unless Tercet has taken no write for this long.
@@ -47,6 +46,8 @@ struct Export<'a> {
     /// The target has every write that was acknowledged before this time.
     complete_time: Cell<Option<Instant>>,
     evictions: EvictionDetector,
+    /// `None` until the target has been accepted.
+    position: Option<NamedPosition>,
 }
 
 pub async fn export_live(
@@ -56,19 +57,21 @@ pub async fn export_live(
     client: &ClusterClient,
 ) -> Result<()> {
     let cut_over_requests = signal(SignalKind::user_defined1())?;
-    let source = Source { log_read_interval: Some(LOG_READ_INTERVAL), ..source };
     let writer = Arc::new(Writer::connect(source, shards).await?);
-    let export = Export {
+    let mut export = Export {
         writer,
         client,
         complete_time: Cell::new(None),
         evictions: EvictionDetector::default(),
+        position: None,
     };
     export.check_initial_evictions().await?;
     match &args.from_lsn_file {
         Some(path) => export.start_from_file(path).await?,
         None => export.start_from_markers(args.overwrite).await?,
     }
+    let name = format!("export-{}", args.target.as_deref().unwrap_or_default());
+    export.position = Some(NamedPosition::register(&export.writer.source, &name).await);
     let follow =
         run_with_progress(export.follow_log(cut_over_requests), async || export.format_progress());
     let result = StopSignals::listen()?.run(follow).await;
@@ -77,9 +80,13 @@ pub async fn export_live(
     export.finish().await.context(
         "the cut-over is incomplete; keep the clients on Tercet, and run the export again",
     )?;
+    let duration = request_time.elapsed();
+    if let Some(position) = export.position.take() {
+        position.remove().await;
+    }
     print_line(format_args!(
         "Cut-over complete in {} ms, after {} keys and {} records. Clients may now use the target.",
-        request_time.elapsed().as_millis(),
+        duration.as_millis(),
         export.writer.key_count.load(Relaxed),
         export.writer.record_count.load(Relaxed)
     ));
@@ -167,9 +174,9 @@ impl Export<'_> {
         // Only a marker from before the import is known to be older than the file.
         let mut slots = writer.target.inspect_slots(&writer.format).await?;
         slots.retain(|contents| {
-            let lsn = writer.format.parse_lsn(&contents.marker);
+            let position = writer.format.parse_position(&contents.marker);
             !writer.format.is_own(&contents.marker)
-                || lsn.is_some_and(|lsn| lsn < get_log_end(contents).lsn)
+                || position.is_some_and(|position| position.lsn < get_log_end(contents).lsn)
         });
         writer.read_markers().await?;
         // A node that has these unique markers has everything that the next check finds.
@@ -190,43 +197,22 @@ impl Export<'_> {
     async fn catch_up(&self) -> Result<()> {
         let (start, writer) = (Instant::now(), &self.writer);
         writer.counted_keys.lock().clear();
-        let verifies_positions = self.complete_time.get().is_none();
-        Source { verifies_positions, ..writer.source.clone() }
-            .read_checked_slots(&writer.get_positions(), &writer.get_epochs(), || {
-                TargetSink::new(writer.clone())
-            })
-            .await?;
-        if !writer.has_unknown_marker() && !writer.has_unwritten_records() {
-            self.complete_time.set(Some(start));
-        }
+        let options = RoundOptions {
+            log_read_interval: Some(LOG_READ_INTERVAL),
+            verifies_positions: self.complete_time.get().is_none(),
+            ..RoundOptions::default()
+        };
+        let create_sink = || TargetSink::new(writer.clone());
+        writer.source.read_slots(&writer.get_positions(), &options, create_sink).await?;
+        self.record_completion(start);
         Ok(())
     }
 
-    /// Returns the time of the first request for a cut-over that succeeds.
-    async fn follow_log(&self, mut requests: Signal) -> Result<Instant> {
-        self.catch_up().await?;
-        if requests.recv().now_or_never().is_some() {
-            print_line("Cut-over refused: the copy was incomplete. Still following.");
-        }
-        let (mut round_time, mut marker_check_time) = (Instant::now(), Instant::now());
-        loop {
-            if timeout_at(round_time + ROUND_INTERVAL, requests.recv()).await.is_ok() {
-                let request_time = Instant::now();
-                match self.cut_over().await? {
-                    None => return Ok(request_time),
-                    Some(reason) => {
-                        print_line(format_args!("Cut-over refused: {reason}. Still following."))
-                    }
-                }
-            }
-            round_time = Instant::now();
-            if self.writer.has_unknown_marker()
-                || marker_check_time.elapsed() > MARKER_CHECK_INTERVAL
-            {
-                self.check_markers().await?;
-                marker_check_time = round_time;
-            }
-            self.catch_up().await?;
+    /// Everything that was acknowledged before `time` has been passed to the writer.
+    fn record_completion(&self, time: Instant) {
+        if !self.writer.has_unknown_marker() && !self.writer.has_unwritten_records() {
+            self.complete_time.set(Some(time));
+            self.position.iter().for_each(|position| position.advance_to(time));
         }
     }
 

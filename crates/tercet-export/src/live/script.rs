@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use sha1::{Digest, Sha1};
-use tercet_import::Shard;
 use tercet_loader::{Pipeline, get_hash_tag};
-use tercet_log::{Epoch, Lsn, Slot};
+use tercet_log::{Epoch, Slot};
+use tercet_migration::topology::Shard;
+use tercet_reader::Position;
 use tercet_resp::{Protocol, ReplyWriter, SLOT_COUNT};
 
 pub const SOURCES: [&str; 2] = [include_str!("apply.lua"), include_str!("run_if.lua")];
@@ -73,8 +74,7 @@ impl MarkerFormat {
         )
     }
 
-    /// `epoch` is that of the record at `lsn`, whose number can be reused after a loss of data.
-    pub fn format_lsn(&self, lsn: Lsn, epoch: Option<Epoch>) -> Marker {
+    pub fn format_position(&self, Position { lsn, epoch }: Position) -> Marker {
         let suffix = epoch.map(|Epoch(epoch)| format!("@{epoch}")).unwrap_or_default();
         Marker(format!("{}:{lsn}{suffix}", self.cluster_id))
     }
@@ -88,12 +88,10 @@ impl MarkerFormat {
         marker.0.starts_with(&self.cluster_id)
     }
 
-    pub fn parse_lsn(&self, marker: &Marker) -> Option<Lsn> {
-        marker.0.strip_prefix(&self.cluster_id)?.strip_prefix(':')?.split('@').next()?.parse().ok()
-    }
-
-    pub fn parse_epoch(&self, marker: &Marker) -> Option<Epoch> {
-        marker.0.strip_prefix(&self.cluster_id)?.split_once('@')?.1.parse().ok().map(Epoch)
+    pub fn parse_position(&self, marker: &Marker) -> Option<Position> {
+        let mut numbers = marker.0.strip_prefix(&self.cluster_id)?.strip_prefix(':')?.split('@');
+        let lsn = numbers.next()?.parse().ok()?;
+        Some(Position { lsn, epoch: numbers.next().and_then(|text| text.parse().ok()).map(Epoch) })
     }
 
     /// Adds a call that executes `commands` if the marker is `expected` and `requirements` hold.

@@ -6,9 +6,10 @@ use std::io;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
-use tercet_import::{Info, Libraries, Shard};
 use tercet_loader::{Connection, Pipeline, Retry, check_transient_errors};
 use tercet_log::Slot;
+use tercet_migration::Libraries;
+use tercet_migration::topology::{Info, Shard};
 use tercet_rdb::{Dialect, ListpackSuffix, ValueFormat};
 use tercet_resp::{SLOT_COUNT, Value, hash_slot};
 

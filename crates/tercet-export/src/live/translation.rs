@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail};
-use tercet_backup::{apply_effect, visit_keys};
+use tercet_archive::{apply_effect, visit_keys};
 use tercet_data::End;
 use tercet_data::effect::{Change, Effect, EffectClass, Opcode, decode_effects};
 use tercet_data::stream::{Stream, StreamDelta, StreamId};

@@ -9,11 +9,12 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tercet_backup::{Epochs, Item, ItemSink, Positions, Source, visit_keys};
+use tercet_archive::visit_keys;
 use tercet_data::effect::{Change, Effect, EffectEncoder, Opcode, decode_effects};
-use tercet_import::Shard;
 use tercet_loader::Pipeline;
 use tercet_log::{Epoch, LogPosition, Lsn, Slot};
+use tercet_migration::topology::Shard;
+use tercet_reader::{Item, ItemSink, LogRecord, Position, Positions, Source};
 use tercet_resp::{SLOT_COUNT, Value};
 
 use super::claim::{Claim, RunKey};
@@ -62,10 +63,14 @@ impl SlotState {
         })
     }
 
-    /// Returns the LSN that the next call reaches, unless a fetched key is ahead of the records.
-    fn find_ready_lsn(&self) -> Option<Lsn> {
-        let &(lsn, _) = self.records.last()?;
-        self.fetched_keys.iter().all(|key| key.0 <= lsn).then_some(lsn)
+    fn get_last_position(&self) -> Option<Position> {
+        Some(Position { lsn: self.records.last()?.0, epoch: self.last_epoch })
+    }
+
+    /// Returns the position that the next call reaches, unless a fetched key is ahead of the records.
+    fn find_ready_position(&self) -> Option<Position> {
+        self.get_last_position()
+            .filter(|last| self.fetched_keys.iter().all(|key| key.0 <= last.lsn))
     }
 }
 
@@ -136,9 +141,7 @@ impl Writer {
         let encode = |(slot, position): (Slot, Option<LogPosition>)| {
             let marker = position.map_or_else(
                 || self.format.generate_unique(),
-                |LogPosition { lsn, epoch }| {
-                    self.format.format_lsn(lsn, (epoch > Epoch(0)).then_some(epoch))
-                },
+                |position| self.format.format_position(position.into()),
             );
             let mut pipeline = Pipeline::new(slot);
             let expected = self.lock_slot(slot).marker.clone()?;
@@ -155,21 +158,11 @@ impl Writer {
 
     /// Returns where reading continues.
     pub fn get_positions(&self) -> Positions {
-        let find_lsn = |slot| {
+        let find_position = |slot| {
             let state = self.lock_slot(slot);
-            let last_lsn = state.records.last().map(|record| record.0);
-            last_lsn.or_else(|| self.format.parse_lsn(state.marker.as_ref()?))
+            state.get_last_position().or_else(|| self.format.parse_position(state.marker.as_ref()?))
         };
-        (0..SLOT_COUNT).map(|slot| (slot, find_lsn(slot))).collect()
-    }
-
-    /// Returns the epochs at [`Self::get_positions`].
-    pub fn get_epochs(&self) -> Epochs {
-        let find_epoch = |slot| {
-            let state = self.lock_slot(slot);
-            state.last_epoch.or_else(|| self.format.parse_epoch(state.marker.as_ref()?))
-        };
-        (0..SLOT_COUNT).filter_map(|slot| Some((slot, find_epoch(slot)?))).collect()
+        (0..SLOT_COUNT).map(|slot| (slot, find_position(slot))).collect()
     }
 
     pub fn has_unknown_marker(&self) -> bool {
@@ -182,8 +175,7 @@ impl Writer {
 
     fn encode_snapshot(
         &self,
-        Snapshot { slot, lsn, table }: Snapshot,
-        epoch: Option<Epoch>,
+        Snapshot { slot, position, table }: Snapshot,
     ) -> Result<Option<(Pipeline, Marker)>> {
         let Some(mut expected) = self.lock_slot(slot).marker.clone() else { return Ok(None) };
         let mut commands = create_commands(slot, self.target.get_value_format(slot));
@@ -205,14 +197,14 @@ impl Writer {
             }
             part.add_request(request);
         }
-        let marker = self.format.format_lsn(lsn, epoch);
+        let marker = self.format.format_position(position);
         self.format.add_call(&mut calls, [&expected, &marker], &Requirements::new(), &part);
         Ok(Some((calls, marker)))
     }
 
     fn encode_records(&self, slot: Slot) -> Result<Option<(Pipeline, Marker)>> {
         let state = self.lock_slot(slot);
-        let (Some(expected), Some(lsn)) = (&state.marker, state.find_ready_lsn()) else {
+        let (Some(expected), Some(position)) = (&state.marker, state.find_ready_position()) else {
             return Ok(None);
         };
         // The sort is stable, so a fetched key follows the record with its LSN.
@@ -224,9 +216,8 @@ impl Writer {
             &mut commands,
             self.target.dialect,
         )
-        .with_context(|| format!("cannot translate slot {slot} up to LSN {lsn}"))?;
-        let (mut call, marker) =
-            (Pipeline::new(slot), self.format.format_lsn(lsn, state.last_epoch));
+        .with_context(|| format!("cannot translate slot {slot} up to LSN {}", position.lsn))?;
+        let (mut call, marker) = (Pipeline::new(slot), self.format.format_position(position));
         self.format.add_call(&mut call, [expected, &marker], &requirements, &commands);
         Ok(Some((call, marker)))
     }
@@ -299,17 +290,15 @@ pub struct TargetSink {
     snapshot_calls: Vec<(Pipeline, Marker)>,
     slots_with_records: BTreeSet<Slot>,
     buffered_bytes: usize,
-    /// Of the current item.
-    epoch: Option<Epoch>,
 }
 
 impl TargetSink {
     pub fn new(writer: Arc<Writer>) -> Self {
         let (builder, snapshot_calls, slots_with_records) = Default::default();
-        Self { writer, builder, snapshot_calls, slots_with_records, buffered_bytes: 0, epoch: None }
+        Self { writer, builder, snapshot_calls, slots_with_records, buffered_bytes: 0 }
     }
 
-    fn add_record(&mut self, slot: Slot, lsn: Lsn, effects: Bytes) {
+    fn add_record(&mut self, LogRecord { slot, position, effects, .. }: LogRecord) {
         let needs_client_write = |effect: Effect| match effect.opcode {
             Opcode::Delete | Opcode::RemoveMember => false,
             Opcode::SetRange
@@ -327,8 +316,8 @@ impl TargetSink {
         if state.marker.is_some() {
             self.buffered_bytes += effects.len();
             self.slots_with_records.insert(slot);
-            state.records.push((lsn, effects));
-            state.last_epoch = self.epoch;
+            state.records.push((position.lsn, effects));
+            state.last_epoch = position.epoch;
         }
     }
 
@@ -344,15 +333,11 @@ impl TargetSink {
 impl ItemSink for TargetSink {
     type Output = ();
 
-    fn set_epoch(&mut self, epoch: Option<Epoch>) {
-        self.epoch = epoch;
-    }
-
     async fn add_item(&mut self, item: Item) -> Result<()> {
-        if let Item::Record { slot, lsn, effects, .. } = item {
-            self.add_record(slot, lsn, effects);
+        if let Item::Record(record) = item {
+            self.add_record(record);
         } else if let Some(snapshot) = self.builder.add_item(&item)?
-            && let Some(calls) = self.writer.encode_snapshot(snapshot, self.epoch)?
+            && let Some(calls) = self.writer.encode_snapshot(snapshot)?
         {
             self.buffered_bytes += calls.0.requests.len();
             self.snapshot_calls.push(calls);

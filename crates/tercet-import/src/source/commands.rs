@@ -2,10 +2,10 @@
 
 use anyhow::{Context, Result, bail};
 use tercet_commands::resolve_command;
+use tercet_migration::topology::RESHARDING_ERROR;
 use tercet_resp::encode_request;
 
 use super::rewrite::rewrite_command;
-use super::topology::RESHARDING_ERROR;
 
 #[derive(Debug, PartialEq)]
 pub enum CommandKind {

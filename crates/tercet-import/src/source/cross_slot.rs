@@ -10,11 +10,11 @@ use tercet_commands::resolve_command;
 use tercet_data::effect::{Modification, decode_modified_keys};
 use tercet_data::{KeyHasher, SlotTable};
 use tercet_loader::{Pipeline, ReplacementWriter};
+use tercet_migration::verify::{build_version_query, parse_version};
 use tercet_resp::{Protocol, ReplyWriter, Value};
 use tokio::runtime::Handle;
 
 use crate::session::Sink;
-use crate::verify::{build_version_query, parse_version};
 
 /// Blocks the thread until the earlier writes have committed. No other thread may queue writes.
 pub fn queue_cross_slot_command(

@@ -7,16 +7,17 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tercet_loader::{Retry, Write, quote_bytes};
+use tercet_migration::rdb_input::check_database;
+use tercet_migration::replication::{Position, ReplicationStream};
+use tercet_migration::topology::{Shard, read_server_time_ms};
+use tercet_migration::upstream::{Upstream, monitor_upstream};
 use tercet_resp::{RequestParser, encode_request, hash_slot};
 use tokio::runtime::Handle;
 
 use super::commands::{CommandKind, SourceState, translate_command};
 use super::cross_slot::queue_cross_slot_command;
-use super::replication::{Position, ReplicationStream};
 use super::rewrite::rewrite_sort_patterns;
-use super::snapshot::{check_database, import_snapshot};
-use super::topology::{Shard, read_server_time_ms};
-use super::upstream::{Upstream, monitor_upstream};
+use super::snapshot::import_snapshot;
 use crate::session::Sink;
 use crate::uncertain_keys::OverwriteDetector;
 

@@ -3,15 +3,16 @@
 use std::io::BufRead;
 use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use tercet_commands::MAX_COLLECTION_KEY_BYTES;
-use tercet_loader::{BATCH_BYTES, ReplacementWriter, Write, is_large_stream, quote_bytes};
-use tercet_rdb::{FileEntry, FileReader, KeyHeader, RdbValue};
+use tercet_loader::{BATCH_BYTES, ReplacementWriter, Write, is_large_stream};
+use tercet_migration::Libraries;
+use tercet_migration::rdb_input::read_snapshot;
+use tercet_migration::topology::SlotSet;
+use tercet_rdb::{FileReader, KeyHeader, RdbValue};
 use tercet_resp::{Limits, hash_slot};
 
-use super::topology::SlotSet;
-use crate::libraries::Libraries;
 use crate::session::Sink;
 
 /// RESTORE inserts this much of a collection, in a few milliseconds on an event loop.
@@ -23,36 +24,6 @@ const PART_BYTES: usize = BATCH_BYTES;
 const MAX_VALUE_BYTES: usize = Limits::DEFAULT.max_argument_bytes - 10;
 /// The type byte and the length.
 const EMPTY_STRING_VALUE: &[u8] = &[0, 0];
-
-/// Calls `read_value` for each key, and adds the key and the offset to errors. Returns the
-/// database that is selected in the replication stream after the snapshot.
-pub fn read_snapshot<R: BufRead>(
-    input: R,
-    libraries: &Mutex<Libraries>,
-    mut read_value: impl FnMut(&mut FileReader<R>) -> Result<()>,
-) -> Result<u64> {
-    let mut reader = FileReader::new(input).context("at offset 0")?;
-    loop {
-        let offset = reader.get_offset();
-        match reader.read_entry().with_context(|| format!("at offset {}", reader.get_offset()))? {
-            None => return Ok(reader.get_stream_database()),
-            Some(FileEntry::FunctionLibrary(code)) => libraries.lock().add_library(code)?,
-            Some(FileEntry::ModuleMetadata(module)) => {
-                tracing::warn!(module, offset, "module metadata, such as indexes, is not imported");
-            }
-            Some(FileEntry::Key) => check_database(reader.get_key().database)
-                .and_then(|()| read_value(&mut reader))
-                .with_context(|| {
-                    format!("key {} at offset {offset}", quote_bytes(&reader.get_key().name))
-                })?,
-        }
-    }
-}
-
-pub fn check_database(database: u64) -> Result<()> {
-    ensure!(database == 0, "it is in database {database}, and a cluster has only database 0");
-    Ok(())
-}
 
 /// Returns the current value if it is a stream that RESTORE cannot take.
 fn find_large_stream<R: BufRead>(reader: &FileReader<R>) -> Option<&RdbValue<'static>> {

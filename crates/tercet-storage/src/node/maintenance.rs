@@ -37,6 +37,7 @@ impl<F: FileSystem> StorageNode<F> {
     /// once per report interval.
     pub fn run_maintenance(&self, now: Time) -> Result<()> {
         self.unarchived_wal.lock().check_timeout(now);
+        self.reader_wal.lock().check_timeouts(now);
         let disk_space = self.measure_disk_space()?;
         let corrupt_slots = self.engine.get_corrupt_slots();
         let mut replica = self.lock_replica();
@@ -103,6 +104,7 @@ impl<F: FileSystem> StorageNode<F> {
         // Deletes and takeovers need the rest of the reserve more than a backup does.
         let unarchived_position = self.unarchived_wal.lock().get_start_position();
         self.engine.set_unarchived_position(unarchived_position.filter(|_| !space.is_exhausted));
+        self.engine.retain_for_readers(self.reader_wal.lock().find_start_position(), space);
         let is_full = self.engine.is_disk_full()?;
         let statistics = self.engine.get_statistics();
         let mut status = self.status.lock();

@@ -3,12 +3,14 @@
 mod batch;
 mod copy;
 mod digest;
+mod follow;
 mod fragments;
 #[cfg(test)]
 mod golden_tests;
 mod hot_keys;
 mod maintenance;
 mod read;
+mod reader_wal;
 mod recovery;
 #[cfg(test)]
 mod recovery_tests;
@@ -45,6 +47,7 @@ pub use volatile_mark::{MarkStore, VolatileMark};
 use self::batch::BatchTimer;
 use self::hot_keys::HotKeyLists;
 use self::maintenance::MaintenanceState;
+use self::reader_wal::ReaderWal;
 use self::unarchived_wal::UnarchivedWal;
 use self::volatile_mark::MarkRecorder;
 
@@ -97,6 +100,7 @@ pub struct StorageNode<F: FileSystem> {
     marks: MarkRecorder,
     has_down_peer: AtomicBool,
     has_lagging_peer: AtomicBool,
+    reader_wal: Mutex<ReaderWal>,
     unarchived_wal: Mutex<UnarchivedWal>,
     staged_snapshots: Mutex<BTreeMap<CopyId, StagedSnapshot<F>>>,
     /// For the next batch. Locked after `replica`.
@@ -143,6 +147,7 @@ impl<F: FileSystem> StorageNode<F> {
             marks,
             has_down_peer: AtomicBool::new(false),
             has_lagging_peer: AtomicBool::new(false),
+            reader_wal: Mutex::default(),
             unarchived_wal: Mutex::default(),
             staged_snapshots: Mutex::default(),
             record_files: Mutex::default(),
@@ -205,6 +210,7 @@ impl<F: FileSystem> StorageNode<F> {
             .flat_map(|hosting| &hosting.peers)
             .any(|peer| down_nodes.contains(peer));
         self.has_down_peer.store(has_down_peer, Ordering::Relaxed);
+        self.reader_wal.lock().observe_topology(topology, self.engine.get_wal_position(), now);
         self.unarchived_wal.lock().observe_topology(topology, self.engine.get_wal_position(), now);
         let lost_nodes = topology.storage_nodes.iter().filter(|(_, node)| node.is_superseded);
         let mut replica = self.lock_replica();

@@ -143,6 +143,7 @@ impl<F: FileSystem> StorageNode<F> {
             }
             ReadOperation::GrantResponses { .. }
             | ReadOperation::ProbeLogs { .. }
+            | ReadOperation::FollowLog { .. }
             | ReadOperation::ReadClock
             | ReadOperation::Echo { .. } => return,
         }
@@ -272,6 +273,17 @@ impl<F: FileSystem> StorageNode<F> {
         pacer: &Pacer,
         writer: &mut ResponseWriter<'_>,
     ) {
+        let starts = self.admit_log_reads(storage_node, starts, writer);
+        self.engine.read_log(&starts, committed_only, pacer, &mut |item| writer.add_item(item));
+    }
+
+    /// Returns the admitted ones of `starts`, and adds a failure for each other.
+    pub(super) fn admit_log_reads(
+        &self,
+        storage_node: NodeId,
+        starts: &[(Slot, Lsn)],
+        writer: &mut ResponseWriter<'_>,
+    ) -> Vec<(Slot, Lsn)> {
         let mut starts = starts.to_vec();
         starts.retain(|&(slot, first_lsn)| {
             let admission = self
@@ -279,7 +291,7 @@ impl<F: FileSystem> StorageNode<F> {
                 .and_then(|()| self.lock_replica().admit_log_read(slot, first_lsn));
             admission.inspect_err(|&error| writer.add_failure(slot, error)).is_ok()
         });
-        self.engine.read_log(&starts, committed_only, pacer, &mut |item| writer.add_item(item));
+        starts
     }
 }
 

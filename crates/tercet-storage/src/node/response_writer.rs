@@ -41,6 +41,10 @@ impl<'a> ResponseWriter<'a> {
         _ = self.add_item(ReadItem::Failed { slot, error });
     }
 
+    pub fn has_items(&self) -> bool {
+        !self.items.is_empty()
+    }
+
     pub fn send_response(&mut self, is_last: bool) {
         let (request_id, items) = (self.request_id, mem::take(&mut self.items));
         self.item_bytes = 0;

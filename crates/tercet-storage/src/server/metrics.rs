@@ -45,6 +45,7 @@ impl Metrics {
             | ReadOperation::ListLargeKeys { .. } => self.scans.inc(),
             ReadOperation::ReadLog { .. }
             | ReadOperation::ReadLogAndWitnessLog { .. }
+            | ReadOperation::FollowLog { .. }
             | ReadOperation::ProbeLogs { .. } => self.log_reads.inc(),
         };
     }

@@ -32,6 +32,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_SLOW_READ_COUNT: u64 = 3;
 /// Several readers ask for the same record during a takeover, and it can have hundreds of MiB.
 const MAX_COPIED_PAYLOAD_BYTES: usize = 4 << 20;
+/// The least time between the responses to `FollowLog`, and between its wake-ups by the WAL writer.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_COMMIT_WAIT: Duration = Duration::from_secs(1);
 const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -165,13 +167,28 @@ fn serve_stream(server: Arc<Server>, request: &ReadRequest, responses: mpsc::Sen
             if report_progress() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         }
     });
-    let mut peers = PeerStreams::new(&server, class, pacer.clone());
-    server.node.serve_paced_read(request, pacer, Some(&mut peers), &mut |response| {
+    let send = &mut |response| {
         let result =
             responses.blocking_send(ReadResponse { is_disk_slow: is_disk_slow(), ..response });
         *last_send_time.lock() = Instant::now();
         result.map_or(ControlFlow::Break(()), ControlFlow::Continue)
-    });
+    };
+    if let ReadOperation::FollowLog { starts } = &request.operation {
+        let thread = std::thread::current();
+        let wait = || {
+            std::thread::sleep(FOLLOW_INTERVAL);
+            std::thread::park_timeout(PROGRESS_INTERVAL / 4);
+        };
+        return server.node.follow_logs(
+            request_id,
+            starts,
+            &pacer,
+            (&wait, move || thread.unpark()),
+            send,
+        );
+    }
+    let mut peers = PeerStreams::new(&server, class, pacer.clone());
+    server.node.serve_paced_read(request, pacer, Some(&mut peers), send);
 }
 
 async fn send_responses(

@@ -1,11 +1,11 @@
 //! `tercet import` and `tercet export`, between real Redis and Valkey servers and real clusters.
 
 #[path = "../backup/support.rs"]
-#[expect(dead_code, reason = "shared with the backup tests")]
 mod data_set;
 mod export_cut_over;
 mod export_files;
 mod export_live;
+mod export_log;
 mod export_values;
 mod files;
 mod holding_proxy;

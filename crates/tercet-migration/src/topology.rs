@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use tercet_loader::{Connection, Connector, check_transient_errors, format_address, parse_time_ms};
 use tercet_resp::SLOT_COUNT;
 
-use super::replication::Position;
-use super::standalone::StandaloneReplicas;
+use crate::replication::Position;
+use crate::standalone::StandaloneReplicas;
 
 pub const RESHARDING_ERROR: &str = "Redis or Valkey must not move slots during a migration";
 pub const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(3);

@@ -10,7 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
-use super::topology::read_text;
+use crate::topology::read_text;
 
 /// The default `repl-timeout`. An idle primary sends PING every 10 s.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tercet_loader::Connector;
 use tokio::time::timeout;
 
-use super::topology::{DISCOVERY_TIMEOUT, Info};
+use crate::topology::{DISCOVERY_TIMEOUT, Info};
 
 /// A replica acknowledges once per second.
 const MAX_LAG_SECONDS: u64 = 1;

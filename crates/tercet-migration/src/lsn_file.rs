@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use tercet_backup::Source;
 use tercet_log::{Epoch, LogPosition};
+use tercet_reader::Source;
 use tercet_resp::SLOT_COUNT;
 
-use crate::source::replication::Position;
-use crate::{Info, Shard};
+use crate::replication::Position;
+use crate::topology::{Info, Shard};
 
 /// By the first slot of the shard.
 pub type ShardPositions = BTreeMap<u16, Position>;

@@ -3,44 +3,35 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+use tercet_archive::{Item, LogRecord, Position};
 use tercet_cluster::Topology;
 use tercet_log::message::{ReadError, ReadItem, ReadOperation, ReadTarget};
-use tercet_log::{Epoch, HashRange, NodeId, Record, RecordKind, Slot};
+use tercet_log::{HashRange, NodeId, RecordHeader, Slot};
 use tokio::time::Instant;
 
-use super::{Cut, ItemSink, SlotProgress, Slots, Source};
-use crate::format::Item;
-
-pub(super) fn create_record_item(record: &Record) -> Item {
-    let tercet_log::RecordHeader { slot, lsn, timestamp_ms, .. } = *record.header();
-    let effects = record.as_bytes().slice_ref(record.payload());
-    Item::Record { slot, lsn, timestamp_ms, effects }
-}
+use crate::progress::{SlotProgress, Slots, Succession};
+use crate::{Cut, ItemSink, Source};
 
 impl Source {
     /// A record also shows a dispute that this command's own readings of the clocks have missed.
-    pub(super) fn count_disputed_record(&self, item: &Item) {
-        if let Item::Record {
-            timestamp_ms: tercet_log::RecordHeader::DISPUTED_TIMESTAMP_MS,
-            effects,
-            ..
-        } = item
-            && !effects.is_empty()
+    pub(crate) fn count_disputed_record(&self, record: &LogRecord) {
+        if record.timestamp_ms == RecordHeader::DISPUTED_TIMESTAMP_MS && !record.effects.is_empty()
         {
             self.dispute_count.fetch_add(1, Relaxed);
         }
     }
 }
 
-pub(super) struct Copier {
+pub(crate) struct Copier {
     node: NodeId,
     slots: Slots,
     cut: Option<Arc<Cut>>,
     started_snapshots: BTreeSet<Slot>,
     /// Not yet passed to the sink.
-    items: Vec<(Item, Option<Epoch>)>,
+    items: Vec<Item>,
 }
 
 impl Copier {
@@ -54,6 +45,7 @@ impl Copier {
         source: Source,
         topology: Arc<Topology>,
         is_snapshot: bool,
+        pause_interval: Option<Duration>,
         mut sink: S,
     ) -> Result<(Slots, S::Output)> {
         let (start, mut has_response, mut is_pause_due) = (Instant::now(), false, false);
@@ -65,17 +57,17 @@ impl Copier {
                     // The wait for a response does not count until that response is used up. It can be
                     // the preparation of a later, large slot, which a new request would repeat.
                     if !stream.has_received_items() {
-                        is_pause_due = source
-                            .log_read_interval
+                        is_pause_due = pause_interval
                             .is_some_and(|interval| start.elapsed() >= interval && has_response);
                         has_response = true;
                     }
                     let Some(item) = stream.receive_item().await.transpose() else { break None };
                     let is_snapshot_end = matches!(item, Ok(ReadItem::SnapshotEnd { .. }));
                     let result = item.and_then(|item| self.handle_item(item));
-                    for (item, epoch) in self.items.drain(..) {
-                        source.count_disputed_record(&item);
-                        sink.set_epoch(epoch);
+                    for item in self.items.drain(..) {
+                        if let Item::Record(record) = &item {
+                            source.count_disputed_record(record);
+                        }
                         sink.add_item(item).await?;
                     }
                     if let Err(error) = result {
@@ -119,41 +111,29 @@ impl Copier {
         if let ReadItem::Effects { slot, .. } | ReadItem::SnapshotEnd { slot, .. } = item
             && self.started_snapshots.insert(slot)
         {
-            self.items.push((Item::SnapshotStart { slot }, None));
+            self.items.push(Item::SnapshotStart { slot });
         }
         match item {
-            ReadItem::Effects { slot, effects } => {
-                self.items.push((Item::Effects { slot, effects }, None))
-            }
+            ReadItem::Effects { slot, effects } => self.items.push(Item::Effects { slot, effects }),
             ReadItem::SnapshotEnd { slot, lsn, history } => {
-                let progress = self.get_progress(slot)?;
-                (progress.read_lsn, progress.read_epoch) = (Some(lsn), history.find_epoch(lsn));
-                self.items.push((Item::SnapshotEnd { slot, lsn }, history.find_epoch(lsn)));
+                let position = Position { lsn, epoch: history.find_epoch(lsn) };
+                self.get_progress(slot)?.advance_to(position);
+                self.items.push(Item::SnapshotEnd { slot, position });
             }
             ReadItem::Records(batch) => {
                 for record in batch.decode() {
-                    let record = record?;
-                    let tercet_log::RecordHeader { slot, lsn, epoch, kind, .. } = *record.header();
-                    let item = create_record_item(&record);
-                    let is_excluded = self.cut.as_ref().map(|cut| cut.excludes(&item));
-                    let progress = self.get_progress(slot)?;
-                    let is_cut = progress.is_cut && is_excluded.is_some();
-                    let Some(read_lsn) = progress.read_lsn.filter(|_| !is_cut) else { continue };
-                    let is_repeated = std::mem::take(&mut progress.needs_verification);
-                    ensure!(
-                        lsn == read_lsn + u64::from(!is_repeated),
-                        "LSN {lsn} of slot {slot} does not follow {read_lsn}"
-                    );
-                    let starts_epoch = kind == RecordKind::EpochStart && !is_repeated;
-                    if !starts_epoch && progress.read_epoch.is_some_and(|read| read != epoch) {
-                        // The log has lost the record at `read_lsn`, so the slot needs a snapshot.
-                        *progress = SlotProgress::default();
-                    } else if !is_repeated && is_excluded == Some(true) {
+                    let record = LogRecord::from(&record?);
+                    let is_excluded = self.cut.as_ref().map(|cut| cut.excludes(&record));
+                    let progress = self.get_progress(record.slot)?;
+                    let is_past_cut = progress.is_cut && is_excluded.is_some();
+                    if is_past_cut || progress.check_record(&record)? != Succession::Next {
+                        continue;
+                    }
+                    if is_excluded == Some(true) {
                         progress.is_cut = true;
-                    } else if !is_repeated {
-                        (progress.read_lsn, progress.read_epoch) = (Some(lsn), Some(epoch));
-                        progress.clear_too_old_nodes();
-                        self.items.push((item, Some(epoch)));
+                    } else {
+                        progress.advance_to(record.position);
+                        self.items.push(Item::Record(record));
                     }
                 }
             }
@@ -191,9 +171,10 @@ mod tests {
             Copier::new(NodeId(2), [(0, create_progress(4)), (1, create_progress(5))].into(), None);
         for slot in [0, 1] {
             copier.handle_item(ReadItem::Failed { slot, error: ReadError::TooOld }).unwrap();
-            let progress = copier.get_progress(slot).unwrap();
-            assert_eq!(progress.select_third_node(&Topology::default(), &Default::default()), None);
         }
-        assert_eq!([0, 1].map(|slot| copier.slots[&slot].read_lsn), [None, Some(5)]);
+        assert_eq!(
+            [0, 1].map(|slot| copier.slots[&slot].is_next_record_missing_twice()),
+            [true, false]
+        );
     }
 }

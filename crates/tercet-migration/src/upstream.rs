@@ -11,8 +11,8 @@ use anyhow::{Context, Result, ensure};
 use tercet_loader::{Connection, Connector, format_address};
 use tokio::time::{sleep, timeout};
 
-use super::replication::ReplicationStream;
-use super::topology::{DISCOVERY_TIMEOUT, Info, Shard, read_text};
+use crate::replication::ReplicationStream;
+use crate::topology::{DISCOVERY_TIMEOUT, Info, Shard, read_text};
 
 const MONITOR_INTERVAL: Duration = Duration::from_millis(200);
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(10);

@@ -17,18 +17,16 @@ use compare::Comparison;
 pub use compare::Version;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
-use tercet_loader::{ClusterClient, Pipeline, get_hash_tag, is_marker, quote_bytes};
+use tercet_loader::{ClusterClient, Pipeline, is_marker, quote_bytes};
 use tercet_resp::{SLOT_COUNT, Value, hash_slot};
 use tokio::sync::mpsc;
 
-use crate::files::{FileInput, MAX_CONCURRENT_FILES, read_files};
 use crate::key_hashes::{KeyHashes, hash_key};
 use crate::libraries::Libraries;
-use crate::print_line;
-use crate::session::run_with_progress;
-use crate::source::snapshot::read_snapshot;
-use crate::source::topology::Shard;
-use crate::source::upstream::Upstream;
+use crate::progress::{print_line, run_with_progress};
+use crate::rdb_input::{FileInput, MAX_CONCURRENT_FILES, read_files, read_snapshot};
+use crate::topology::Shard;
+use crate::upstream::Upstream;
 
 const TASK_COUNT: usize = 8;
 const BATCH_BYTES: u64 = 256 << 10;
@@ -212,32 +210,12 @@ impl Verification {
         client: ClusterClient,
         sender: mpsc::Sender<Batch>,
     ) -> Result<()> {
-        // A node that does not own the slot lists no key, and redirects only a command with a key.
-        let encode_listing = |slot: u16| {
-            let (slot_text, key) = (slot.to_string(), get_hash_tag(slot).to_string());
-            let mut pipeline = Pipeline::from_command(slot, &[b"MULTI"]);
-            pipeline.add_command(&[b"EXISTS", key.as_bytes()]);
-            pipeline.add_command(&[
-                b"CLUSTER",
-                b"GETKEYSINSLOT",
-                slot_text.as_bytes(),
-                b"2147483647",
-            ]);
-            pipeline.add_command(&[b"EXEC"]);
-            pipeline
-        };
         for first_slot in (0..SLOT_COUNT).step_by(SLOTS_PER_LISTING.into()) {
-            let slots = first_slot..first_slot + SLOTS_PER_LISTING;
-            let pipelines: Vec<_> = slots.clone().map(encode_listing).collect();
-            for (slot, replies) in slots.zip(client.execute_pipelines(&pipelines).await?) {
-                let keys = replies[3].as_array().and_then(|results| results.last()?.as_array());
-                let keys = keys.with_context(|| format!("cannot list slot {slot}: {replies:?}"))?;
+            let slots = Vec::from_iter(first_slot..first_slot + SLOTS_PER_LISTING);
+            for (&slot, mut keys) in slots.iter().zip(client.list_keys(&slots).await?) {
                 let hashes = self.key_hashes.take_sorted_hashes(slot);
-                let is_extra =
-                    |key: &&[u8]| hashes.binary_search(&hash_key(key)).is_err() && !is_marker(key);
-                let extra_keys: Vec<_> =
-                    keys.iter().filter_map(Value::as_bytes).filter(is_extra).collect();
-                for keys in extra_keys.chunks(EXTRA_KEYS_PER_BATCH) {
+                keys.retain(|key| hashes.binary_search(&hash_key(key)).is_err());
+                for keys in keys.chunks(EXTRA_KEYS_PER_BATCH) {
                     let batch = keys.iter().map(|key| (key.to_vec(), None)).collect();
                     sender.send(batch).await.ok().context("the comparison failed")?;
                 }

@@ -5,13 +5,14 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use futures_util::{Stream, StreamExt, stream};
 use tercet_data::{KeyHasher, SlotTable};
 use tercet_log::{Lsn, Slot};
 
 use crate::catalog::Backup;
 use crate::failure::{Damage, is_damage};
-use crate::format::{Frame, GROUP_COUNT, Item, SlotGroup, format_data_path, get_slot_group};
+use crate::format::{Frame, GROUP_COUNT, SlotGroup, format_data_path, get_slot_group};
+use crate::item::{Item, LogRecord, Position};
 use crate::location::Location;
 use crate::table::apply_effects;
 
@@ -40,6 +41,62 @@ pub fn plan_batches(backup: &Backup, job_count: u64) -> Vec<RangeInclusive<SlotG
     batches
 }
 
+/// Adjacent frames of one object, and the result of reading them.
+pub(crate) struct Extent<'a> {
+    increment: usize,
+    frames: &'a [Frame],
+    /// Of the object, with the location.
+    name: String,
+    contents: Result<Bytes>,
+}
+
+impl Extent<'_> {
+    /// Yields the items of each frame.
+    pub fn decode_frames(self) -> impl Iterator<Item = Result<Vec<Item>>> {
+        let (mut contents, frames, error) = match self.contents {
+            Ok(contents) => (contents, self.frames, None),
+            Err(error) => (Bytes::new(), &[][..], Some(Err(error))),
+        };
+        let decode = move |frame: &Frame| {
+            let items = frame.decode(&contents.split_to(frame.length as usize));
+            items.with_context(|| describe_damage(&self.name))
+        };
+        error.into_iter().chain(frames.iter().map(decode))
+    }
+}
+
+fn describe_damage(name: &str) -> Damage {
+    Damage(format!("{name} is damaged"))
+}
+
+/// Reads the frames of the selected groups, in order.
+pub(crate) fn read_extents<'a, I, F>(
+    location: &'a Location,
+    backup_name: &'a str,
+    increments: I,
+    is_selected: F,
+) -> impl Stream<Item = Extent<'a>> + Send + use<'a, I, F>
+where
+    I: Iterator<Item = (usize, &'a [Frame])>,
+    F: Fn(SlotGroup) -> bool,
+{
+    let are_adjacent = |a: &Frame, b: &Frame| {
+        a.object_index == b.object_index && is_selected(a.group) == is_selected(b.group)
+    };
+    let mut extents = Vec::new();
+    for (increment, frames) in increments {
+        for frames in frames.chunk_by(are_adjacent).filter(|frames| is_selected(frames[0].group)) {
+            extents.push(async move {
+                let path = format_data_path(backup_name, increment, frames[0].object_index);
+                let range = frames[0].offset..frames[frames.len() - 1].end_offset();
+                let contents = location.read_range(&path, range).await;
+                Extent { increment, frames, name: format!("{}/{path}", location.name), contents }
+            });
+        }
+    }
+    stream::iter(extents).buffered(MAX_CONCURRENT_READS)
+}
+
 /// Returns the state of each of `slots` that is in `groups`, at `time_ms`.
 pub async fn replay_batch(
     location: &Location,
@@ -49,22 +106,6 @@ pub async fn replay_batch(
     time_ms: u64,
     hasher: KeyHasher,
 ) -> Result<Vec<(Slot, SlotTable)>> {
-    let are_adjacent = |a: &Frame, b: &Frame| {
-        a.object_index == b.object_index && groups.contains(&a.group) == groups.contains(&b.group)
-    };
-    let mut extents = Vec::new();
-    for (increment, frames) in backup.iter_frames() {
-        for frames in
-            frames.chunk_by(are_adjacent).filter(|frames| groups.contains(&frames[0].group))
-        {
-            let path = format_data_path(&backup.name, increment, frames[0].object_index);
-            extents.push(async move {
-                let range = frames[0].offset..frames[frames.len() - 1].end_offset();
-                (increment, frames, location.read_range(&path, range).await, path)
-            });
-        }
-    }
-
     let mut replay = Replay {
         time_ms,
         hasher,
@@ -72,18 +113,16 @@ pub async fn replay_batch(
         snapshots: BTreeMap::new(),
         max_timestamp_ms: 0,
     };
-    let mut reads = stream::iter(extents).buffered(MAX_CONCURRENT_READS);
+    let mut extents =
+        read_extents(location, &backup.name, backup.iter_frames(), |group| groups.contains(&group));
     let mut last_needed_increment = None;
-    while let Some((increment, frames, contents, path)) = reads.next().await {
+    while let Some(extent) = extents.next().await {
+        let increment = extent.increment;
         let is_optional = backup.first_optional_increment.is_some_and(|first| increment >= first);
         if is_optional && last_needed_increment.is_some_and(|last| increment > last) {
             break;
         }
-        let result = contents.and_then(|contents| {
-            let result = replay.apply_frames(frames, contents, slots);
-            result.with_context(|| Damage(format!("{}/{path} is damaged", location.name)))
-        });
-        match result {
+        match replay.apply_extent(extent, slots) {
             Err(error) if is_optional && is_damage(&error) => {
                 tracing::warn!(
                     "writes are missing if the backup command's clock was ahead: {error:#}"
@@ -127,17 +166,13 @@ struct Replay {
 }
 
 impl Replay {
-    fn apply_frames(
-        &mut self,
-        frames: &[Frame],
-        mut contents: Bytes,
-        slots: &BTreeSet<Slot>,
-    ) -> Result<()> {
-        for frame in frames {
-            let items =
-                frame.decode(&contents.split_to(contents.len().min(frame.length as usize)))?;
-            let mut items = items.into_iter().filter(|item| slots.contains(&item.slot()));
-            items.try_for_each(|item| self.apply_item(item))?;
+    fn apply_extent(&mut self, extent: Extent, slots: &BTreeSet<Slot>) -> Result<()> {
+        let damage = describe_damage(&extent.name);
+        for items in extent.decode_frames() {
+            let mut items = items?.into_iter().filter(|item| slots.contains(&item.slot()));
+            if let Err(error) = items.try_for_each(|item| self.apply_item(item)) {
+                return Err(error.context(damage));
+            }
         }
         Ok(())
     }
@@ -153,11 +188,16 @@ impl Replay {
                 self.snapshots.get_mut(&slot).with_context(describe_missing)?,
                 &effects,
             )?,
-            Item::SnapshotEnd { lsn, .. } => {
+            Item::SnapshotEnd { position: Position { lsn, .. }, .. } => {
                 let table = self.snapshots.remove(&slot).with_context(describe_missing)?;
                 self.slots.insert(slot, SlotState { table, lsn, is_past_time: false });
             }
-            Item::Record { lsn, timestamp_ms, effects, .. } => {
+            Item::Record(LogRecord {
+                position: Position { lsn, .. },
+                timestamp_ms,
+                effects,
+                ..
+            }) => {
                 let state = self.slots.get_mut(&slot).with_context(describe_missing)?;
                 ensure!(
                     lsn == state.lsn + 1,
@@ -200,19 +240,22 @@ mod tests {
             snapshots: BTreeMap::new(),
             max_timestamp_ms: 0,
         };
-        let create_record = |lsn, timestamp_ms, key| Item::Record {
-            slot: 1,
-            lsn,
-            timestamp_ms,
-            effects: encode_set(key),
+        let create_record = |lsn, timestamp_ms, key: &str| {
+            let effects = if key.is_empty() { Bytes::new() } else { encode_set(key) };
+            Item::Record(LogRecord {
+                slot: 1,
+                position: Position { lsn, epoch: None },
+                timestamp_ms,
+                effects,
+            })
         };
         let items = [
             Item::SnapshotStart { slot: 1 },
             Item::Effects { slot: 1, effects: encode_set("interrupted") },
             Item::SnapshotStart { slot: 1 },
             Item::Effects { slot: 1, effects: encode_set("snapshot") },
-            Item::SnapshotEnd { slot: 1, lsn: 7 },
-            Item::Record { slot: 1, lsn: 8, timestamp_ms: 9000, effects: Default::default() },
+            Item::SnapshotEnd { slot: 1, position: Position { lsn: 7, epoch: None } },
+            create_record(8, 9000, ""),
             create_record(9, 100, "on time"),
             create_record(10, 101, "late"),
             create_record(11, 99, "skewed"),

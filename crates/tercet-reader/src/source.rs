@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tercet_archive::Location;
 use tercet_cluster::{ClusterId, Topology};
 use tercet_controller_client::{ControllerClient, DigestRelay};
 use tercet_loader::Retry;
@@ -35,18 +36,8 @@ pub struct Source {
     pub cluster_id: ClusterId,
     /// How long to retry a slot that no replica serves.
     pub retry_timeout: Duration,
-    /// Snapshots pause this often so that the logs of finished slots are read before they expire.
-    pub log_read_interval: Option<Duration>,
-    /// Whether a round may end with [`Round::tail_items`](super::Round::tail_items) instead of
-    /// waiting for an owner.
-    pub reads_tails: bool,
-    /// It is ignored once a round needs a snapshot, which can be of any later time.
-    pub cut: Option<Arc<super::Cut>>,
-    /// If not, a round that needs one fails with [`LogGap`](super::LogGap).
-    pub takes_snapshots: bool,
-    /// Whether a round reads the records at its positions again if no epoch history covers them. That
-    /// can take a pass over the whole WAL, so it is for the positions of an earlier process.
-    pub verifies_positions: bool,
+    /// The location of the continuous backup, for the records that no replica has any more.
+    pub archive: Option<Location>,
     /// When a fetch from each storage node last failed.
     pub fetch_failure_times: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
     /// The readings of the clocks that found the time disputed.
@@ -97,11 +88,7 @@ impl Source {
             controller,
             cluster_id,
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
-            log_read_interval: None,
-            reads_tails: false,
-            cut: None,
-            takes_snapshots: true,
-            verifies_positions: false,
+            archive: None,
             fetch_failure_times: Arc::default(),
             dispute_count: Arc::default(),
         }
@@ -156,7 +143,7 @@ impl Source {
         }
     }
 
-    pub(super) async fn start_read(
+    pub(crate) async fn start_read(
         &self,
         topology: &Topology,
         node: NodeId,

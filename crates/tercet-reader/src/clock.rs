@@ -16,8 +16,8 @@ use tercet_log::{NodeId, QUORUM_SIZE, Time};
 use tercet_net::clock::{read_monotonic_ns, read_wall_clock_ms};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Source;
-use super::probe::PROBE_TIMEOUT;
+use crate::Source;
+use crate::probe::PROBE_TIMEOUT;
 
 /// Clocks of two zones that agree this well make the other answers unnecessary.
 pub const MAX_DIFFERENCE_MS: u64 = 100;

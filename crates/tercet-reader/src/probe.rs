@@ -7,23 +7,30 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use tercet_archive::Position;
 use tercet_cluster::Topology;
 use tercet_loader::Retry;
 use tercet_log::message::{LogProbe, ReadItem, ReadOperation, Trust};
 use tercet_log::{LogPosition, NodeId, QUORUM_SIZE, Slot, SlotRange};
 use tokio::time::timeout;
 
-use super::Source;
+use crate::Source;
 
-pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The answers of one slot's replicas.
 #[derive(Default)]
-pub(super) struct Probes(pub Vec<(NodeId, LogProbe)>);
+pub(crate) struct Probes(pub Vec<(NodeId, LogProbe)>);
 
 impl Probes {
     pub fn find_log_end(&self) -> Option<LogPosition> {
         LogProbe::find_log_end(self.0.iter().map(|(_, probe)| probe))
+    }
+
+    fn find_committed_position(&self) -> Option<Position> {
+        self.find_log_end()?;
+        let (_, probe) = self.iter_readable().max_by_key(|(_, probe)| probe.commit_lsn)?;
+        Some(Position { lsn: probe.commit_lsn, epoch: probe.history.find_epoch(probe.commit_lsn) })
     }
 
     /// A stale replica refuses reads.
@@ -35,10 +42,23 @@ impl Probes {
 impl Source {
     /// Returns a position for each slot that no acknowledged write exceeds.
     pub async fn read_last_positions(&self) -> Result<BTreeMap<Slot, LogPosition>> {
+        self.find_in_probes(Probes::find_log_end).await
+    }
+
+    /// Returns positions from which a reader gets every write that starts after this call.
+    pub async fn read_committed_positions(&self) -> Result<BTreeMap<Slot, Position>> {
+        self.find_in_probes(Probes::find_committed_position).await
+    }
+
+    /// Probes all slots until `find` has a result for each.
+    async fn find_in_probes<T>(
+        &self,
+        find: impl Fn(&Probes) -> Option<T>,
+    ) -> Result<BTreeMap<Slot, T>> {
         let (slots, mut retry) = (Vec::from_iter(SlotRange::ALL.iter()), Retry::default());
         let select_end = |(slot, probes): (Slot, Probes)| {
             let create_error = || io::Error::other(format!("slot {slot} has no quorum"));
-            anyhow::Ok((slot, probes.find_log_end().ok_or_else(create_error)?))
+            anyhow::Ok((slot, find(&probes).ok_or_else(create_error)?))
         };
         loop {
             let answers = self.probe_slots(&self.controller.get_topology(), &slots, false).await;
@@ -52,7 +72,7 @@ impl Source {
     /// Asks the replicas where their logs end, until each slot has a quorum of answers. A node that
     /// is down may answer from memory although its disk is stalled, so then the others are awaited.
     /// With `awaits_all`, every node that is up is awaited.
-    pub(super) async fn probe_slots(
+    pub(crate) async fn probe_slots(
         &self,
         topology: &Topology,
         slots: &[Slot],

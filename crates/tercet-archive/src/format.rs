@@ -12,12 +12,17 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tercet_log::{Epoch, Lsn, SLOT_COUNT, Slot};
+use tercet_wire::ClusterVersion;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::failure::Damage;
+use crate::{Item, stored};
 
 const MAGIC: [u8; 4] = *b"TCTB";
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
+const CHECKPOINT_FORMAT_VERSION: u32 = 2;
+/// The first that may write increments of format 3.
+pub const FORMAT_3_CLUSTER_VERSION: ClusterVersion = ClusterVersion(6);
 const COMPRESSION_LEVEL: i32 = 1;
 
 /// The index of 64 consecutive slots, the smallest unit that a restore reads.
@@ -27,41 +32,6 @@ const SLOTS_PER_GROUP: usize = SLOT_COUNT / GROUP_COUNT;
 
 pub fn get_slot_group(slot: Slot) -> SlotGroup {
     (usize::from(slot) / SLOTS_PER_GROUP) as SlotGroup
-}
-
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub enum Item {
-    /// Discards the effects of an earlier snapshot attempt that did not end.
-    SnapshotStart {
-        slot: Slot,
-    },
-    Effects {
-        slot: Slot,
-        effects: Bytes,
-    },
-    /// The effects since `SnapshotStart` replace the slot's state.
-    SnapshotEnd {
-        slot: Slot,
-        lsn: Lsn,
-    },
-    /// The slot's next committed record.
-    Record {
-        slot: Slot,
-        lsn: Lsn,
-        timestamp_ms: u64,
-        effects: Bytes,
-    },
-}
-
-impl Item {
-    pub fn slot(&self) -> Slot {
-        match *self {
-            Self::SnapshotStart { slot }
-            | Self::Effects { slot, .. }
-            | Self::SnapshotEnd { slot, .. }
-            | Self::Record { slot, .. } => slot,
-        }
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -104,8 +74,8 @@ impl Frame {
         let encoded = zstd::bulk::decompress(compressed, self.uncompressed_length as usize)?;
         let (mut input, mut items) = (&encoded[..], Vec::new());
         while !input.is_empty() {
-            let (item, rest) = postcard::take_from_bytes(input)?;
-            items.push(item);
+            let (item, rest) = postcard::take_from_bytes::<stored::Item>(input)?;
+            items.push(item.into());
             input = rest;
         }
         Ok(items)
@@ -117,7 +87,7 @@ impl Frame {
 }
 
 /// Layout, little-endian: magic (4 bytes), format version (4), CRC-32C of the rest (4), postcard.
-/// In format 2 an [`Extension`] follows. The times are those of the storage nodes, or in format 1
+/// From format 2 on an [`Extension`] follows, and in format 3 `is_time_disputed` and `lsn_index`. The times are those of the storage nodes, or in format 1
 /// of the command's machine.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -138,6 +108,10 @@ pub struct Manifest {
     /// Its times, and those of its records, may be one zone's wrong ones. If so, a byte 1 follows the extension.
     #[serde(skip)]
     pub is_time_disputed: bool,
+    /// Each slot's last LSN up to this increment, by which a reader finds where to continue. It is empty
+    /// in most increments, and in single backups. `None` before format 3.
+    #[serde(skip)]
+    pub lsn_index: Option<Vec<Lsn>>,
 }
 
 pub type Metadata = BTreeMap<String, Bytes>;
@@ -201,7 +175,7 @@ pub struct Checkpoint {
 impl Checkpoint {
     pub fn encode(&self) -> Result<Vec<u8>> {
         let body = zstd::bulk::compress(&postcard::to_stdvec(self)?, COMPRESSION_LEVEL)?;
-        Ok(add_header(FORMAT_VERSION, &body))
+        Ok(add_header(CHECKPOINT_FORMAT_VERSION, &body))
     }
 
     pub fn decode(input: &[u8]) -> Result<Self> {
@@ -216,8 +190,13 @@ pub fn compute_digests(metadata: &Metadata) -> Metadata {
 }
 
 fn add_header(version: u32, body: &[u8]) -> Vec<u8> {
-    let checksum = crc_fast::crc32_iscsi(body);
-    [&MAGIC[..], &version.to_le_bytes(), &checksum.to_le_bytes(), body].concat()
+    [&MAGIC[..], &version.to_le_bytes(), &compute_checksum(version, body).to_le_bytes(), body]
+        .concat()
+}
+
+/// From format 3 on it depends on the version, since one bit distinguishes that from 1 and from 2.
+fn compute_checksum(version: u32, body: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(body) ^ if version > 2 { version } else { 0 }
 }
 
 /// Returns the format version and the body.
@@ -230,7 +209,7 @@ fn split_header(input: &[u8]) -> Result<(u32, &[u8])> {
         (1..=FORMAT_VERSION).contains(&version),
         "backup has format version {version}, but this release supports only versions up to {FORMAT_VERSION}"
     );
-    ensure!(crc_fast::crc32_iscsi(body) == u32::from_le_bytes(checksum), "checksum mismatch");
+    ensure!(compute_checksum(version, body) == u32::from_le_bytes(checksum), "checksum mismatch");
     Ok((version, body))
 }
 
@@ -244,13 +223,17 @@ pub fn decode_object<T>(name: &str, input: &[u8], decode: fn(&[u8]) -> Result<T>
 
 impl Manifest {
     pub fn encode(&self) -> Result<Vec<u8>> {
-        Ok(match &self.extension {
-            Some(extension) => {
+        Ok(match (&self.extension, &self.lsn_index) {
+            (Some(extension), Some(index)) => {
+                let body = postcard::to_stdvec(&(self, extension, self.is_time_disputed, index))?;
+                add_header(3, &body)
+            }
+            (Some(extension), None) => {
                 let mut body = postcard::to_stdvec(&(self, extension))?;
                 body.extend(self.is_time_disputed.then_some(1));
-                add_header(FORMAT_VERSION, &body)
+                add_header(2, &body)
             }
-            None => add_header(1, &postcard::to_stdvec(self)?),
+            (None, _) => add_header(1, &postcard::to_stdvec(self)?),
         })
     }
 
@@ -259,7 +242,12 @@ impl Manifest {
         let (manifest, rest) = postcard::take_from_bytes(body)?;
         let (extension, rest) =
             (version > 1).then(|| postcard::take_from_bytes(rest)).transpose()?.unzip();
-        Ok(Self { extension, is_time_disputed: matches!(rest, Some([1, ..])), ..manifest })
+        let (is_time_disputed, index) = match rest {
+            Some([flag, index @ ..]) => (*flag == 1, index),
+            _ => (false, &[][..]),
+        };
+        let lsn_index = (version > 2).then(|| postcard::from_bytes(index)).transpose()?;
+        Ok(Self { extension, is_time_disputed, lsn_index, ..manifest })
     }
 
     pub fn get_tail_frames(&self) -> &[Frame] {
@@ -362,8 +350,11 @@ mod tests {
 
     #[test]
     fn manifest_rejects_every_bit_flip_and_truncation() {
-        check_encoding(None);
-        check_encoding(Some(Extension { metadata_confirmed_ms: 4, ..Extension::default() }));
+        let create_extension =
+            || Some(Extension { metadata_confirmed_ms: 4, ..Extension::default() });
+        check_encoding(None, None);
+        check_encoding(create_extension(), None);
+        check_encoding(create_extension(), Some(vec![7, 300]));
     }
 
     #[test]
@@ -375,9 +366,10 @@ mod tests {
         assert_eq!([FORMAT_VERSION, FORMAT_VERSION + 1].map(is_damage), [true, false]);
     }
 
-    fn check_encoding(extension: Option<Extension>) {
+    fn check_encoding(extension: Option<Extension>, lsn_index: Option<Vec<Lsn>>) {
         let frames = vec![Frame::default()];
-        let manifest = Manifest { start_ms: 5, frames, extension, ..Manifest::default() };
+        let manifest =
+            Manifest { start_ms: 5, frames, extension, lsn_index, ..Manifest::default() };
         let encoded = manifest.encode().unwrap();
         assert_eq!(Manifest::decode(&encoded).unwrap(), manifest);
         for bit_index in 0..encoded.len() * 8 {

@@ -30,6 +30,12 @@ pub struct LocationArgs {
     /// A directory, or s3://BUCKET/PREFIX with the endpoint and credentials in AWS_* variables
     pub location: String,
 
+    #[command(flatten)]
+    pub options: LocationOptions,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct LocationOptions {
     /// Get S3 credentials from the instance, task or pod role instead of AWS_ACCESS_KEY_ID
     #[arg(long)]
     pub s3_role_credentials: bool,
@@ -52,7 +58,7 @@ pub struct Location {
 
 impl Location {
     pub fn open(args: &LocationArgs, creates_directory: bool) -> Result<Self> {
-        let name = &args.location;
+        let LocationArgs { location: name, options } = args;
         let open_store = || -> Result<Arc<dyn ObjectStore>> {
             if let Some(path) = name.strip_prefix("s3://") {
                 let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
@@ -63,7 +69,7 @@ impl Location {
                     .with_retry(RetryConfig { max_retries: 2, ..RetryConfig::default() })
                     // The default of 30 s covers a whole object, and `transfer` has its own.
                     .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h");
-                check_credentials(&builder, args.s3_role_credentials)?;
+                check_credentials(&builder, options.s3_role_credentials)?;
                 return Ok(Arc::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?)));
             }
             ensure!(!name.contains("://"), "the only supported URL scheme is s3://");
@@ -79,7 +85,7 @@ impl Location {
         let store = open_store().with_context(|| format!("cannot open backup location {name}"))?;
         let directory = (!name.contains("://")).then(|| name.into());
         let location = Self::new(store, name.trim_end_matches('/').to_owned());
-        Ok(Self { directory, retry_timeout: args.location_timeout, ..location })
+        Ok(Self { directory, retry_timeout: options.location_timeout, ..location })
     }
 
     pub fn new(store: Arc<dyn ObjectStore>, name: String) -> Self {

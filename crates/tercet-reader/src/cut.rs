@@ -2,23 +2,22 @@
 
 use std::collections::BTreeMap;
 
+use tercet_archive::{LogRecord, Position};
 use tercet_log::{Lsn, Slot};
-
-use crate::format::Item;
 
 /// Leaves each slot's records from the first one after `time_ms` on to the next round. Otherwise a
 /// slot that is read late could have a write, and another lack one that was acknowledged before it.
 pub struct Cut {
     /// The cluster's time before the round starts.
     pub time_ms: u64,
-    /// [`Round::end_lsns`](super::Round::end_lsns) of the previous round. No record up to them is left
+    /// [`Round::end_lsns`](crate::Round::end_lsns) of the previous round. No record up to them is left
     /// out, so a wrong clock delays a record by one round at most.
     pub min_lsns: BTreeMap<Slot, Lsn>,
 }
 
 impl Cut {
-    pub(super) fn excludes(&self, item: &Item) -> bool {
-        let Item::Record { slot, lsn, timestamp_ms, effects } = item else { return false };
+    pub(crate) fn excludes(&self, record: &LogRecord) -> bool {
+        let LogRecord { slot, position: Position { lsn, .. }, timestamp_ms, effects } = record;
         // A claim's record has no effects, and can carry an uncorrected clock.
         *timestamp_ms > self.time_ms && !effects.is_empty() && Some(lsn) > self.min_lsns.get(slot)
     }
@@ -32,7 +31,8 @@ mod tests {
     fn only_a_late_write_that_the_previous_round_lacked_is_excluded() {
         let cut = Cut { time_ms: 100, min_lsns: [(0, 5)].into() };
         let excludes = |lsn, timestamp_ms, effects: &'static str| {
-            cut.excludes(&Item::Record { slot: 0, lsn, timestamp_ms, effects: effects.into() })
+            let position = Position { lsn, epoch: None };
+            cut.excludes(&LogRecord { slot: 0, position, timestamp_ms, effects: effects.into() })
         };
         assert!(excludes(6, 101, "write"));
         assert!(!excludes(6, 100, "write") && !excludes(5, 101, "write") && !excludes(6, 101, ""));

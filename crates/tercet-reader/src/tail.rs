@@ -4,24 +4,23 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use tercet_archive::LogRecord;
 use tercet_cluster::Topology;
 use tercet_log::message::{LogProbe, ReadItem, ReadOperation};
 use tercet_log::{Lsn, NodeId, Slot};
 
-use super::Source;
-use super::copier::create_record_item;
-use crate::format::Item;
+use crate::Source;
 
 /// The records after `read_lsn` of the log that `probe` describes.
-pub(super) struct Tail {
+pub(crate) struct Tail {
     pub probe: LogProbe,
     pub read_lsn: Lsn,
-    pub items: Vec<Item>,
+    pub records: Vec<LogRecord>,
 }
 
 impl Source {
     /// Returns the tails that were read to their ends.
-    pub(super) async fn read_tails(
+    pub(crate) async fn read_tails(
         &self,
         topology: &Topology,
         node: NodeId,
@@ -44,9 +43,9 @@ impl Source {
                     && tail.probe.history.contains(&record)
                 {
                     tail.read_lsn = lsn;
-                    let item = create_record_item(&record);
-                    self.count_disputed_record(&item);
-                    tail.items.push(item);
+                    let record = LogRecord::from(&record);
+                    self.count_disputed_record(&record);
+                    tail.records.push(record);
                 }
             }
         }

@@ -1,0 +1,278 @@
+//! Delivers records as they commit.
+//!
+//! The follower alternates between two phases. A round catches up, and has all the rules for failures.
+//! Then one replica of each slot pushes its records, while probes of a quorum check that none lags.
+//! Whatever else happens ends that phase, and is left to the next round.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
+use tercet_archive::{Item, LogRecord, Position};
+use tercet_cluster::{FOLLOW_LOG_VERSION, Topology};
+use tercet_log::message::{ReadItem, ReadOperation};
+use tercet_log::{Lsn, NodeId, Slot};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use crate::probe::Probes;
+use crate::progress::{SlotProgress, Slots, Stall, Succession};
+use crate::round::STALL_TIMEOUT;
+use crate::source::ItemStream;
+use crate::{ItemSink, Positions, RoundOptions, Source};
+
+/// The resolution of [`Batch::complete_time`]. A probe costs each storage node a look at each slot.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(200);
+const MESSAGE_BYTES: usize = 256 << 10;
+/// Beyond this, a consumer that does not receive stops the reads, and the storage nodes queue nothing.
+const MAX_QUEUED_MESSAGES: usize = 256;
+
+#[derive(Default)]
+pub struct Batch {
+    /// Each slot's records are consecutive, within and across batches. Slots have no order among them.
+    pub records: Vec<LogRecord>,
+    /// The batches up to this one have every write that was acknowledged before this time.
+    pub complete_time: Option<Instant>,
+}
+
+/// Dropping it ends the reads.
+pub struct Follower {
+    receiver: mpsc::Receiver<Batch>,
+    task: JoinSet<anyhow::Error>,
+}
+
+impl Follower {
+    /// Waits for records or a new `complete_time`, and returns all that has arrived. An error, such as a
+    /// [`LogGap`](crate::LogGap), is final, and follows all records before it. Cancellation loses nothing.
+    pub async fn receive_batch(&mut self) -> Result<Batch> {
+        let mut messages = Vec::new();
+        if self.receiver.recv_many(&mut messages, MAX_QUEUED_MESSAGES).await == 0 {
+            return Err(self
+                .task
+                .join_next()
+                .await
+                .context("the follower has already failed")??);
+        }
+        let mut batch = Batch::default();
+        for message in messages {
+            batch.records.extend(message.records);
+            batch.complete_time = message.complete_time.or(batch.complete_time);
+        }
+        Ok(batch)
+    }
+}
+
+impl Source {
+    /// Follows each slot from the record after its position on. `verifies_positions` is as in [`RoundOptions`].
+    pub fn follow_slots(
+        &self,
+        positions: BTreeMap<Slot, Position>,
+        verifies_positions: bool,
+    ) -> Follower {
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_MESSAGES);
+        let positions =
+            positions.into_iter().map(|(slot, position)| (slot, Some(position))).collect();
+        let (following, mut task) = (Following { source: self.clone(), sender }, JoinSet::new());
+        task.spawn(async move {
+            let Err(error) = following.run_phases(positions, verifies_positions).await;
+            error
+        });
+        Follower { receiver, task }
+    }
+}
+
+struct ChannelSink {
+    sender: mpsc::Sender<Batch>,
+    records: Vec<LogRecord>,
+    byte_count: usize,
+}
+
+impl ChannelSink {
+    async fn send_records(&mut self) -> Result<()> {
+        self.byte_count = 0;
+        send_batch(&self.sender, std::mem::take(&mut self.records), None).await
+    }
+}
+
+impl ItemSink for ChannelSink {
+    type Output = ();
+
+    async fn add_item(&mut self, item: Item) -> Result<()> {
+        let Item::Record(record) = item else { unreachable!("a follower takes no snapshot") };
+        self.byte_count += size_of::<LogRecord>() + record.effects.len();
+        self.records.push(record);
+        if self.byte_count >= MESSAGE_BYTES { self.send_records().await } else { Ok(()) }
+    }
+
+    async fn finish(mut self) -> Result<()> {
+        self.send_records().await
+    }
+}
+
+async fn send_batch(
+    sender: &mpsc::Sender<Batch>,
+    records: Vec<LogRecord>,
+    complete_time: Option<Instant>,
+) -> Result<()> {
+    if !records.is_empty() || complete_time.is_some() {
+        sender
+            .send(Batch { records, complete_time })
+            .await
+            .ok()
+            .context("the follower was dropped")?;
+    }
+    Ok(())
+}
+
+/// The end of each slot's acknowledged records, as of a time.
+struct Target {
+    time: Instant,
+    /// Of the slots that have not been read that far.
+    lsns: Vec<(Slot, Lsn)>,
+}
+
+struct Following {
+    source: Source,
+    sender: mpsc::Sender<Batch>,
+}
+
+impl Following {
+    async fn run_phases(
+        &self,
+        mut positions: Positions,
+        verifies_positions: bool,
+    ) -> Result<std::convert::Infallible> {
+        let mut options = RoundOptions {
+            takes_snapshots: false,
+            verifies_positions,
+            reads_complete_slots: true,
+            ..RoundOptions::default()
+        };
+        let create_sink =
+            || ChannelSink { sender: self.sender.clone(), records: Vec::new(), byte_count: 0 };
+        loop {
+            let start_time = Instant::now();
+            positions = self.source.read_slots(&positions, &options, create_sink).await?.positions;
+            options.verifies_positions = false;
+            send_batch(&self.sender, Vec::new(), Some(start_time)).await?;
+            let topology = self.source.controller.get_topology();
+            if topology.get_cluster_version() >= FOLLOW_LOG_VERSION {
+                let start_slot = |(&slot, &position)| (slot, SlotProgress::new(position));
+                let mut slots: Slots = positions.iter().map(start_slot).collect();
+                let Err(error) = self.stream_records(topology, &mut slots).await;
+                tracing::debug!("the log streams have ended: {error:#}");
+                positions =
+                    slots.iter().map(|(&slot, progress)| (slot, progress.get_position())).collect();
+            }
+            sleep_until(start_time + MIN_ROUND_INTERVAL).await;
+        }
+    }
+
+    async fn open_streams(
+        &self,
+        topology: &Topology,
+        slots: &mut Slots,
+    ) -> Result<Vec<ItemStream>> {
+        let mut starts_by_node: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
+        let slot_numbers = Vec::from_iter(slots.keys().copied());
+        let answers = self.source.probe_slots(topology, &slot_numbers, false).await;
+        for ((&slot, progress), probes) in slots.iter_mut().zip(answers.values()) {
+            let lsn = progress.read_lsn.context("a slot has no position")?;
+            let node = progress.select_node(topology, probes, lsn, Stall::Short);
+            let node = node.with_context(|| format!("slot {slot} has no readable replica"))?;
+            starts_by_node.entry(node).or_default().push((slot, lsn + 1));
+        }
+        let start_read = |(node, starts)| {
+            self.source.start_read(topology, node, ReadOperation::FollowLog { starts })
+        };
+        try_join_all(starts_by_node.into_iter().map(start_read)).await
+    }
+
+    /// `slots` always describes what has been sent.
+    async fn stream_records(
+        &self,
+        topology: Arc<Topology>,
+        slots: &mut Slots,
+    ) -> Result<std::convert::Infallible> {
+        let receive_items = |item_stream| {
+            Box::pin(stream::unfold(item_stream, async |mut item_stream: ItemStream| {
+                Some((item_stream.receive_item().await, item_stream))
+            }))
+        };
+        let streams = self.open_streams(&topology, slots).await?;
+        let mut items = stream::select_all(streams.into_iter().map(receive_items));
+        // A probe has its own task, since its answers take milliseconds to decode.
+        let (mut probes, mut target) = (JoinSet::new(), None::<Target>);
+        let slot_numbers: Arc<[Slot]> = slots.keys().copied().collect();
+        let mut probe_time = Instant::now();
+        loop {
+            if probes.is_empty() && target.is_none() {
+                probe_time = Instant::now().max(probe_time + PROBE_INTERVAL);
+                let (source, slot_numbers) = (self.source.clone(), slot_numbers.clone());
+                probes.spawn(async move {
+                    sleep_until(probe_time).await;
+                    source
+                        .probe_slots(&source.controller.get_topology(), &slot_numbers, false)
+                        .await
+                });
+            }
+            let mut records = Vec::new();
+            let result = tokio::select! {
+                Some(item) = items.next() => item.and_then(|item| accept_item(item, slots, &mut records)),
+                Some(answers) = probes.join_next() => {
+                    find_target_lsns(&answers?, slots).map(|lsns| target = Some(Target { time: probe_time, lsns }))
+                }
+                () = sleep_until(probe_time + STALL_TIMEOUT) => bail!("a slot lags by {STALL_TIMEOUT:?}"),
+            };
+            // One slot that lags is enough, so this does not look at all of them for each message.
+            let is_reached = |target: &mut Target| {
+                let is_read = |(slot, lsn): &mut (Slot, Lsn)| slots[slot].read_lsn >= Some(*lsn);
+                while target.lsns.pop_if(is_read).is_some() {}
+                target.lsns.is_empty()
+            };
+            let complete_time = target.take_if(is_reached).map(|target| target.time);
+            send_batch(&self.sender, records, complete_time).await?;
+            result?;
+        }
+    }
+}
+
+fn accept_item(
+    item: Option<ReadItem>,
+    slots: &mut Slots,
+    records: &mut Vec<LogRecord>,
+) -> Result<()> {
+    match item.context("a storage node has ended its stream")? {
+        ReadItem::Records(batch) => {
+            for record in batch.decode() {
+                let record = LogRecord::from(&record?);
+                let slot = record.slot;
+                let progress = slots
+                    .get_mut(&slot)
+                    .with_context(|| format!("slot {slot} was not requested"))?;
+                let succession = progress.check_record(&record)?;
+                ensure!(succession == Succession::Next, "the log of slot {slot} has lost records");
+                progress.advance_to(record.position);
+                records.push(record);
+            }
+            Ok(())
+        }
+        ReadItem::Failed { slot, error } => bail!("slot {slot}: {error}"),
+        _ => Ok(()),
+    }
+}
+
+/// The probes can be older than what has been read since, so only a round can tell a short log from a loss.
+fn find_target_lsns(answers: &BTreeMap<Slot, Probes>, slots: &Slots) -> Result<Vec<(Slot, Lsn)>> {
+    let find_lsn = |((&slot, probes), progress): ((&Slot, &Probes), &SlotProgress)| {
+        let end = probes.find_log_end().with_context(|| format!("slot {slot} has no quorum"))?;
+        ensure!(!progress.is_superseded_by(end), "slot {slot} may have lost records");
+        Ok((slot, end.lsn))
+    };
+    answers.iter().zip(slots.values()).map(find_lsn).collect()
+}

@@ -1,0 +1,127 @@
+//! Makes the storage nodes retain the log that a reader has not consumed.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tercet_cluster::{READER_POSITION_VERSION, ReaderPosition};
+use tercet_controller_client::ControllerClient;
+use tercet_loader::CONTROLLER_TIMEOUT;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Source;
+
+/// Every node receives each report.
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+const RENEWAL_INTERVAL: Duration = Duration::from_hours(1);
+
+/// The controllers store it under its name, so it outlives the process, for [`ReaderPosition::LIFETIME`].
+/// It only extends retention: the exact positions belong with the reader's output, and a failure to
+/// report is only logged.
+pub struct NamedPosition {
+    controller: ControllerClient,
+    key: String,
+    complete_time: watch::Sender<Option<Instant>>,
+    reporter: JoinSet<()>,
+}
+
+impl NamedPosition {
+    /// Takes over the position of this name. A new one retains all that the storage nodes have now.
+    pub async fn register(source: &Source, name: &str) -> Self {
+        let (complete_time, receiver) = watch::channel(None);
+        let (key, mut reporter) = (ReaderPosition::format_key(name), JoinSet::new());
+        let mut state = Reporter {
+            source: source.clone(),
+            key: key.clone(),
+            report_time: None,
+            advance_time: Instant::now(),
+        };
+        state.report_if_due(None).await;
+        reporter.spawn(async move {
+            loop {
+                sleep(REPORT_INTERVAL).await;
+                let complete_time = *receiver.borrow();
+                state.report_if_due(complete_time).await;
+            }
+        });
+        Self { controller: source.controller.clone(), key, complete_time, reporter }
+    }
+
+    /// Declares that the reader needs no write that was acknowledged before `complete_time`, even after a crash.
+    pub fn advance_to(&self, complete_time: Instant) {
+        self.complete_time.send_replace(Some(complete_time));
+    }
+
+    /// Releases the log of a reader that will not return.
+    pub async fn remove(mut self) {
+        self.reporter.shutdown().await;
+        let remove = async {
+            let revision = self
+                .controller
+                .read_topology()
+                .await
+                .metadata
+                .get(&self.key)
+                .map(|entry| entry.revision);
+            match revision {
+                Some(_) => self.controller.swap_metadata(self.key.clone(), revision, None).await,
+                None => Ok(()),
+            }
+        };
+        if !matches!(timeout(CONTROLLER_TIMEOUT, remove).await, Ok(Ok(()))) {
+            tracing::warn!("cannot remove {}; it expires within a day", self.key);
+        }
+    }
+}
+
+struct Reporter {
+    source: Source,
+    key: String,
+    report_time: Option<Instant>,
+    /// When the last advance had been stored, or else the registration began.
+    advance_time: Instant,
+}
+
+impl Reporter {
+    async fn report_if_due(&mut self, complete_time: Option<Instant>) {
+        let advances = complete_time > Some(self.advance_time);
+        let is_due =
+            advances || self.report_time.is_none_or(|time| time.elapsed() >= RENEWAL_INTERVAL);
+        if !is_due
+            || self.source.controller.get_topology().get_cluster_version() < READER_POSITION_VERSION
+        {
+            return;
+        }
+        let result = timeout(CONTROLLER_TIMEOUT, self.store_report(advances)).await;
+        // A report without an answer may have been stored.
+        if advances {
+            self.advance_time = Instant::now();
+        }
+        match result.context("no answer").flatten() {
+            Ok(()) => self.report_time = Some(Instant::now()),
+            Err(error) => tracing::warn!("cannot store {} in the controllers: {error:#}", self.key),
+        }
+    }
+
+    async fn store_report(&self, advances: bool) -> Result<()> {
+        let (controller, report_time_ms) =
+            (&self.source.controller, self.source.read_undisputed_time_ms().await?);
+        let topology = controller.read_topology().await;
+        let mut own = None;
+        for (key, revision, position) in ReaderPosition::iter_entries(&topology) {
+            if *key == self.key {
+                own = Some((revision, position));
+            } else if report_time_ms.is_some_and(|time_ms| position.has_expired(time_ms)) {
+                // After a mismatch, that reader has returned.
+                _ = controller.swap_metadata(key.clone(), Some(revision), None).await;
+            }
+        }
+        let (revision, previous) = (own.map(|own| own.0), own.map(|own| own.1).unwrap_or_default());
+        let position = ReaderPosition {
+            advance_count: previous.advance_count + u64::from(advances),
+            report_time_ms: report_time_ms.unwrap_or(previous.report_time_ms),
+        };
+        Ok(controller.swap_metadata(self.key.clone(), revision, Some(position.encode())).await?)
+    }
+}

@@ -1,0 +1,278 @@
+//! How far one slot has been read, and the decisions that follow from that. It does no I/O.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use tercet_archive::format::get_slot_group;
+use tercet_archive::{LogRecord, Position};
+use tercet_cluster::Topology;
+use tercet_log::{Epoch, LogPosition, Lsn, NodeId, Slot};
+
+use crate::probe::Probes;
+
+/// How a record relates to those that have been read.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Succession {
+    Next,
+    /// It was read again for `needs_verification`.
+    Repeated,
+    /// The log has lost the last record that was read, so the slot needs a snapshot.
+    Diverged,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct SlotProgress {
+    /// The LSN that the items so far reach, or `None` if the slot needs a snapshot.
+    pub read_lsn: Option<Lsn>,
+    /// Of the record at `read_lsn`, if known.
+    pub read_epoch: Option<Epoch>,
+    /// The record at `read_lsn` is to be read again, to compare its epoch.
+    pub needs_verification: bool,
+    /// An upper bound of the LSNs acknowledged before the round started.
+    pub target_lsn: Option<Lsn>,
+    /// The replicas that do not have the next record.
+    pub too_old_nodes: [Option<NodeId>; 2],
+    /// The remaining replica has been asked for it too.
+    pub has_asked_third_node: bool,
+    /// The replicas of the last two requests, the latest last.
+    pub previous_nodes: [Option<NodeId>; 2],
+    pub min_snapshot_lsn: Lsn,
+    /// [`Round::tail_items`](crate::Round::tail_items) has the records after `read_lsn`.
+    pub has_tail: bool,
+    /// The [`Cut`](crate::Cut) excludes the next record.
+    pub is_cut: bool,
+}
+
+impl SlotProgress {
+    pub fn new(position: Option<Position>) -> Self {
+        let (read_lsn, read_epoch) = (position.map(|at| at.lsn), position.and_then(|at| at.epoch));
+        Self { read_lsn, read_epoch, ..Self::default() }
+    }
+
+    pub fn get_position(&self) -> Option<Position> {
+        Some(Position { lsn: self.read_lsn?, epoch: self.read_epoch })
+    }
+
+    /// Fails if `record` is not the one that was requested. A divergence resets the slot.
+    pub fn check_record(&mut self, record: &LogRecord) -> Result<Succession> {
+        let Some(read_lsn) = self.read_lsn else { return Ok(Succession::Diverged) };
+        let LogRecord { slot, position: Position { lsn, epoch }, .. } = *record;
+        let is_repeated = std::mem::take(&mut self.needs_verification);
+        ensure!(
+            lsn == read_lsn + u64::from(!is_repeated),
+            "LSN {lsn} of slot {slot} does not follow {read_lsn}"
+        );
+        // Only a claim's record starts an epoch, and it has no effects.
+        let may_start_epoch = record.effects.is_empty() && !is_repeated;
+        if !may_start_epoch && self.read_epoch.zip(epoch).is_some_and(|(read, new)| read != new) {
+            *self = Self::default();
+            return Ok(Succession::Diverged);
+        }
+        Ok(if is_repeated { Succession::Repeated } else { Succession::Next })
+    }
+
+    pub fn advance_to(&mut self, position: Position) {
+        (self.read_lsn, self.read_epoch) = (Some(position.lsn), position.epoch);
+        self.clear_too_old_nodes();
+    }
+
+    /// Advances if `record` is the next one. A backup also has earlier records, and later ones after a gap.
+    pub fn accept_archived_record(&mut self, record: &LogRecord) -> bool {
+        let distance = self.read_lsn.and_then(|lsn| record.position.lsn.checked_sub(lsn));
+        let Some(distance @ ..=1) = distance else { return false };
+        self.needs_verification = distance == 0;
+        let is_next = matches!(self.check_record(record), Ok(Succession::Next));
+        if is_next {
+            self.advance_to(record.position);
+        }
+        is_next
+    }
+
+    /// Whether a later epoch's log ends before the last record that was read, which it must then have lost.
+    pub fn is_superseded_by(&self, end: LogPosition) -> bool {
+        self.read_epoch.is_some_and(|epoch| epoch < end.epoch) && self.read_lsn >= Some(end.lsn)
+    }
+
+    /// Once true, it stays so for the round.
+    pub fn is_complete(&self) -> bool {
+        self.has_tail
+            || self.is_cut
+            || (self.target_lsn.is_some() && self.read_lsn >= self.target_lsn)
+    }
+
+    /// Whether the log that ends at `end` lacks the last record that was read. That takes a loss of
+    /// committed records, after which their LSNs are reused.
+    pub fn has_diverged(&self, probes: &Probes, end: LogPosition) -> bool {
+        let (Some(lsn), Some(epoch)) = (self.read_lsn, self.read_epoch) else { return false };
+        end.lsn < lsn || self.find_logged_epoch(probes, end).is_some_and(|logged| logged != epoch)
+    }
+
+    /// The epoch at `read_lsn` of the log that ends at `end`, unless its history has been pruned.
+    pub fn find_logged_epoch(&self, probes: &Probes, end: LogPosition) -> Option<Epoch> {
+        let mut logs = probes.0.iter().filter(|(_, probe)| probe.get_last_position() == end);
+        logs.find_map(|(_, probe)| probe.history.find_epoch(self.read_lsn?))
+    }
+
+    /// The third replica may still have it, since new replicas start from snapshots.
+    pub fn is_next_record_missing_twice(&self) -> bool {
+        self.too_old_nodes[1].is_some() && !self.is_complete()
+    }
+
+    /// Returns the third replica once. After that, or without one, no replica has the next record.
+    pub fn select_third_node(&mut self, topology: &Topology, probes: &Probes) -> Option<NodeId> {
+        let node = probes.iter_readable().map(|&(node, _)| node).find(|node| {
+            !self.too_old_nodes.contains(&Some(*node)) && !topology.storage_nodes[node].is_down
+        });
+        node.filter(|_| !std::mem::replace(&mut self.has_asked_third_node, true))
+    }
+
+    /// Makes the slot take a snapshot.
+    pub fn discard_position(&mut self) {
+        (self.read_lsn, self.read_epoch) = (None, None);
+        self.clear_too_old_nodes();
+    }
+
+    pub fn clear_too_old_nodes(&mut self) {
+        (self.too_old_nodes, self.has_asked_third_node) = Default::default();
+    }
+
+    /// Selects the replica from which to read up to `min_lsn`. Equally good ones take turns.
+    pub fn select_node(
+        &mut self,
+        topology: &Topology,
+        probes: &Probes,
+        min_lsn: Lsn,
+        stall: Stall,
+    ) -> Option<NodeId> {
+        let mut candidates = Vec::from_iter(probes.iter_readable());
+        candidates.sort_unstable_by_key(|(node, _)| *node);
+        // This spreads the slots over equally good replicas.
+        let first_index =
+            usize::from(get_slot_group(candidates.first()?.1.slot)) % candidates.len();
+        candidates.rotate_left(first_index);
+        let best = candidates.into_iter().min_by_key(|(node, probe)| {
+            (
+                topology.storage_nodes[node].is_down && stall < Stall::Long,
+                probe.commit_lsn < min_lsn && stall >= Stall::Short,
+                self.too_old_nodes.contains(&Some(*node)),
+                probe.last_lsn < min_lsn,
+                self.previous_nodes.iter().rposition(|previous| *previous == Some(*node)),
+            )
+        });
+        self.previous_nodes = [self.previous_nodes[1], best.map(|(node, _)| *node)];
+        self.previous_nodes[1]
+    }
+}
+
+/// How long no slot has become complete.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum Stall {
+    None,
+    /// At least `STALL_TIMEOUT`.
+    Short,
+    /// At least half of `retry_timeout` too.
+    Long,
+}
+
+pub type Slots = BTreeMap<Slot, SlotProgress>;
+
+#[cfg(test)]
+mod tests {
+    use tercet_cluster::StorageNode;
+    use tercet_log::message::{LogProbe, Trust};
+
+    use super::*;
+
+    #[test]
+    fn reused_lsn_is_a_divergence() {
+        let (read_lsn, read_epoch) = (Some(5), Some(Epoch(1)));
+        let progress = SlotProgress { read_lsn, read_epoch, ..SlotProgress::default() };
+        let has_diverged = |second_start_lsn, last_lsn| {
+            let mut probe = create_probe(last_lsn);
+            probe.history.push(LogPosition { epoch: Epoch(1), lsn: 1 });
+            probe.history.push(LogPosition { epoch: Epoch(2), lsn: second_start_lsn });
+            let end = probe.get_last_position();
+            progress.has_diverged(&Probes(vec![(NodeId(1), probe)]), end)
+        };
+        assert_eq!(
+            [has_diverged(6, 9), has_diverged(5, 9), has_diverged(3, 4)],
+            [false, true, true]
+        );
+    }
+
+    #[test]
+    fn archive_continues_only_the_history_that_was_read() {
+        let list_accepted = |records: &[(Lsn, u32, &'static str)]| {
+            let mut progress = SlotProgress::new(Some(Position { lsn: 5, epoch: Some(Epoch(1)) }));
+            let accepted = records.iter().filter(|&&(lsn, epoch, effects)| {
+                let position = Position { lsn, epoch: Some(Epoch(epoch)) };
+                progress.accept_archived_record(&LogRecord {
+                    slot: 0,
+                    position,
+                    timestamp_ms: 0,
+                    effects: effects.into(),
+                })
+            });
+            (Vec::from_iter(accepted.map(|record| record.0)), progress.read_lsn)
+        };
+        let records =
+            [(4, 1, "old"), (5, 1, "old"), (6, 2, ""), (7, 2, "new"), (9, 2, "after a gap")];
+        assert_eq!(list_accepted(&records), (vec![6, 7], Some(7)));
+        assert_eq!(list_accepted(&[(5, 2, ""), (6, 3, "")]), (vec![], None));
+        assert_eq!(list_accepted(&[(6, 2, "reused"), (7, 2, "reused")]), (vec![], None));
+    }
+
+    fn create_probe(last_lsn: Lsn) -> LogProbe {
+        LogProbe {
+            slot: 0,
+            trust: Trust::Verified,
+            history: Default::default(),
+            last_lsn,
+            commit_lsn: last_lsn,
+            witnessed_position: None,
+        }
+    }
+
+    #[test]
+    fn third_replica_is_asked_once() {
+        for (is_down, expected_nodes) in [(false, &[NodeId(3)][..]), (true, &[])] {
+            let (mut topology, mut probes) = (Topology::default(), Probes::default());
+            for id in [1, 2, 3].map(NodeId) {
+                let node =
+                    StorageNode { is_down: is_down && id == NodeId(3), ..Default::default() };
+                topology.storage_nodes.insert(id, node.into());
+                probes.0.push((id, create_probe(9)));
+            }
+            let too_old_nodes = [Some(NodeId(1)), Some(NodeId(2))];
+            let mut progress =
+                SlotProgress { read_lsn: Some(4), too_old_nodes, ..SlotProgress::default() };
+            let nodes = std::iter::from_fn(|| progress.select_third_node(&topology, &probes));
+            assert_eq!(Vec::from_iter(nodes.take(2)), expected_nodes);
+        }
+    }
+
+    #[test]
+    fn selection_avoids_stalled_and_lagging_replicas() {
+        let (mut topology, mut probes) = (Topology::default(), Probes::default());
+        for (id, is_down, last_lsn) in [(1, true, 9), (2, false, 3), (3, false, 9)] {
+            topology
+                .storage_nodes
+                .insert(NodeId(id), StorageNode { is_down, ..Default::default() }.into());
+            probes.0.push((NodeId(id), create_probe(last_lsn)));
+        }
+        let progress =
+            SlotProgress { previous_nodes: [None, Some(NodeId(3))], ..SlotProgress::default() };
+        let select = |min_lsn, stall| { progress }.select_node(&topology, &probes, min_lsn, stall);
+        assert_eq!(select(3, Stall::None), Some(NodeId(2)));
+        assert_eq!(select(9, Stall::None), Some(NodeId(3)));
+        assert_eq!(select(9, Stall::Short), Some(NodeId(3)));
+        assert_eq!(select(9, Stall::Long), Some(NodeId(1)));
+
+        let mut progress = SlotProgress::default();
+        let nodes = [(); 4].map(|()| progress.select_node(&topology, &probes, 0, Stall::Long));
+        assert_eq!(nodes, [1, 2, 3, 1].map(|id| Some(NodeId(id))));
+        probes.0[0].1.commit_lsn = 8;
+        let nodes = [(); 2].map(|()| progress.select_node(&topology, &probes, 9, Stall::Long));
+        assert_eq!(nodes, [Some(NodeId(3)); 2]);
+    }
+}
