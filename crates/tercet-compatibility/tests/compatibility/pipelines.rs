@@ -124,7 +124,7 @@ fn check_known_faults(description: &str, fault_count: usize, owner_change_count:
         .check_value(description, fault_count);
 }
 
-/// For an error that every change of owner causes.
+/// For a fault that every change of owner causes.
 fn expect_known_faults(description: &str, fault_count: usize) {
     check_known_faults(description, fault_count, 1);
     expect_known_failure(if fault_count == 0 { Ok(()) } else { Err(description.into()) });
@@ -140,6 +140,15 @@ fn scan_of_threaded_redis_py_6_is_complete_after_a_drain() {
     command.arg("scan");
     KnownLimits { target: 0, hard_limit: 1 }
         .check_value("the number of omitted nodes", run_across_fault(command, drain_owner));
+}
+
+#[test]
+fn threaded_redis_py_keeps_the_order_of_a_pipeline_in_a_drain() {
+    let command = build_script_command("python/split_pipeline.py");
+    expect_known_faults(
+        "the number of reordered pipelines",
+        run_across_fault(command, drain_owner),
+    );
 }
 
 fn count_faulty_batches(client_name: &str, inject_fault: impl FnOnce(&Cluster)) -> usize {
@@ -178,7 +187,7 @@ fn node_redis_pipelines_get_no_redirect_in_consecutive_moves() {
     let fault_count = count_faulty_batches("node-redis-pipeline", |cluster| {
         let [owner, other] =
             ["order", "c"].map(|key| &cluster.node(cluster.find_owner(key)).address);
-        // Each return of `other` postpones the reports of `owner`, until its forwarding has ended.
+        // Each return of `other` postpones the reports of `owner`.
         let start = std::time::Instant::now();
         for index in (0..).take_while(|_| start.elapsed() < Duration::from_secs(5)) {
             cluster.run_command(&["drain", other]);
@@ -191,7 +200,7 @@ fn node_redis_pipelines_get_no_redirect_in_consecutive_moves() {
             });
         }
     });
-    check_known_faults("the number of redirected pipelines", fault_count, 1);
+    assert_eq!(fault_count, 0, "pipelines were redirected");
 }
 
 #[test]

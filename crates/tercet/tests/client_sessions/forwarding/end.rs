@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Value, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Value, expect_known_failure, wait_until};
 
 use super::{connect_as, connect_as_jedis};
 use crate::pipeline_end::connect_as_node_redis;
@@ -125,6 +125,30 @@ fn later_request_that_cannot_be_forwarded_gets_no_redirect_at_first() {
     // redis-rb reconnects by itself only if this is the first command of its call.
     redis_rb.send("blpop {a}list 0");
     redis_rb.assert_closed();
+}
+
+#[test]
+fn redis_rs_gets_no_redirect_in_a_pipeline_whose_refused_part_is_delayed() {
+    let cluster = Cluster::start();
+    let mut client = connect_as_redis_rs(&cluster);
+    client.assert_replies("INCR a", "1");
+    drain_owner(&cluster, "a");
+    client.assert_replies("BLPOP {a}list 0", "-ERR The command was not executed...");
+    sleep(LONG_GAP);
+    let reply = client.call("INCR a");
+    let redirect = reply.as_error().filter(|error| error.starts_with("MOVED"));
+    expect_known_failure(redirect.map_or(Ok(()), |error| Err(error.into())));
+}
+
+#[test]
+fn redis_rb_executes_no_write_behind_a_redirect_for_another_slot() {
+    let cluster = Cluster::start();
+    let mut client = connect_as_redis_rb(&cluster);
+    client.assert_replies("incr b\nincr a", "-MOVED...");
+    expect_known_failure(match client.receive().as_integer() {
+        Some(_) => Err("the client repeats the executed write with its pipeline".into()),
+        None => Ok(()),
+    });
 }
 
 #[test]
