@@ -20,3 +20,14 @@
 - **Another replica fails.** No claim can fix this. The two remaining logs are the same as if the write had been sent before the pause, and acknowledged with the failed replica's copy. So P1 requires adopting it (`ttl_from_a_stopped_zone_is_withdrawn_while_another_replica_is_down`). Only the rejected option would prevent it.
 - **Another replica answers after the timeout.** The node logs that, and only then does the test of the owner's crash accept a short TTL.
 - **The owner fails, and the claimant does not see the slow clock,** because that has been corrected, or was last read before the pause.
+
+## What the clock comparison of zone reads cannot do
+
+This is an argument; no variant was built.
+
+- The [comparison](zone-reads.md) runs at the owner, after a grant. The local replica has stored the record by then, and the claim that must
+  adopt it follows the failure of another replica, so no knowledge of the owner or the claimant helps.
+- The replica would have to compare the clocks itself, from a time in each append message. That reveals nothing when both clocks stop for
+  equally long, which is this case. A difference of 1 s with the owner stopped for longer already starts the hold.
+- One order of sends would close it: the two remote replicas first, and the local one only once a record has committed or a quorum has granted a
+  later renewal. A commit would then wait for the farther zone, and both streams between zones would need small batches.

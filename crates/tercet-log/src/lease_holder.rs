@@ -2,25 +2,40 @@
 //!
 //! The slots of one claim share a lease, so a renewal costs time per range, not per slot. A
 //! replica's grant counts for a claim only if it covers all of the claim's remaining slots.
+//!
+//! A pause can stop the owner's clocks, so a lease alone does not show that a read is current. The
+//! [`ReadMode`] says which grants *confirm* the reads that arrived before their renewals were sent.
 
+mod clock_comparison;
+mod confirmation;
+mod grantor;
 mod storage_clocks;
+#[cfg(test)]
+mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub use self::clock_comparison::CLOCK_TOLERANCE;
+use self::clock_comparison::{ClockSample, ClockSamples, Comparison};
+pub use self::confirmation::{CONFIRMATION_INTERVAL, ConfirmationRound, PROBE_INTERVAL};
+pub use self::grantor::Channel;
+use self::grantor::{ChannelState, Grantor};
 pub use self::storage_clocks::{ClockOffset, ControllerClocks, StorageClocks};
 use crate::message::{LeaseGrant, LeaseRequest};
 use crate::replica::ProtocolError;
 use crate::writer::Claim;
 use crate::{
-    Epoch, LEASE_DRIFT_MARGIN, LEASE_DURATION, NodeId, REPLICA_COUNT, SlotRange, Time,
+    Epoch, HostId, LEASE_DRIFT_MARGIN, LEASE_DURATION, NodeId, REPLICA_COUNT, SlotRange, Time,
     find_quorum_value,
 };
 
 /// How long after sending a granted renewal the holder may serve.
 pub const USABLE_LEASE_DURATION: Duration = LEASE_DURATION.saturating_sub(LEASE_DRIFT_MARGIN);
 pub const MAX_CLOCK_SKEW_MS: i64 = 1000;
-const MAX_PENDING_RENEWALS: usize = 1024;
+/// Ends the wait of [`LeaseHolder::is_clock_reading_pending`]: a lease connection that fails must
+/// not prevent appends.
+pub const CLOCK_READING_TIMEOUT: Duration = LEASE_DURATION.saturating_mul(2);
 
 /// Both clocks of a node, read together. The default precedes every real reading.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,48 +76,128 @@ impl ClockReading {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LeaseId(u64);
 
+/// What confirms a read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ReadMode {
+    /// The lease alone.
+    Lease,
+    /// The grants of a quorum.
+    #[default]
+    Quorum,
+    /// Those, or the grant of the replica in the owner's zone, if it runs on a host other than the
+    /// owner's `host` and their clocks agree.
+    Zone { host: HostId },
+}
+
+/// What the commands of a claim's slots check.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LeaseStatus {
+    /// When the last renewal that a quorum granted was sent.
+    pub renewal: ClockReading,
+    /// The reads that arrived before this time are confirmed.
+    pub confirmed_time: Time,
+    /// Bounds the replicas' median wall clock. It is known from the first renewal on.
+    pub clock_offset: Option<ClockOffset>,
+}
+
+impl LeaseStatus {
+    /// Whether, by the owner's clocks, it was the only owner at `arrival` or later.
+    #[inline]
+    pub fn covers(&self, arrival: ClockReading) -> bool {
+        arrival.monotonic < self.renewal.monotonic
+            || (self.renewal.monotonic > Time(0)
+                && arrival.is_before(self.renewal.add_lease_duration()))
+    }
+
+    /// Whether a read that the lease covered may be answered.
+    #[inline]
+    pub fn confirms(&self, arrival: Time) -> bool {
+        arrival < self.confirmed_time
+    }
+}
+
 #[derive(Clone, Debug)]
 struct Lease {
     claim: Claim,
     /// The part of the claim that is neither released nor fenced.
     ranges: Vec<SlotRange>,
+    status: LeaseStatus,
     /// Per replica, the send time of the last renewal that it granted.
     renewal_times: [Option<ClockReading>; REPLICA_COUNT],
-}
-
-#[derive(Clone, Debug, Default)]
-struct Grantor {
-    pending_renewals: VecDeque<(u64, ClockReading)>,
-    last_grant_id: u64,
-    max_boot_count: u64,
+    /// Per replica, whether its last answer covered the lease.
+    is_granted_by: [bool; REPLICA_COUNT],
+    /// The [`StorageClocks::get_revision`] from which `status.clock_offset` was computed.
+    clock_revision: u64,
+    /// Of the reads that have requested a confirmation.
+    last_arrival: Option<Time>,
+    /// The local replica's clock from before `status.renewal`.
+    baseline: Option<ClockSample>,
+    /// The local replica's last answer sufficed as a confirmation.
+    has_clock_agreement: bool,
 }
 
 /// The result of a grant. The driver must stop serving `fenced_slots` before it publishes
-/// `renewed_leases`, which no longer cover them.
+/// `changed_leases`, which no longer cover them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct GrantOutcome {
     pub fenced_slots: Vec<(SlotRange, Epoch)>,
-    /// For each lease, the send time of the last renewal that a quorum has granted.
-    pub renewed_leases: Vec<(LeaseId, ClockReading)>,
-    /// When the renewal that this grant answers was sent.
-    pub send_time: Option<ClockReading>,
+    pub changed_leases: Vec<(LeaseId, LeaseStatus)>,
+    /// The leases whose time has jumped ahead, so that their uncommitted records may be misdated.
+    pub jumped_leases: Vec<LeaseId>,
+    /// The driver must send [`LeaseRequest::ClockJump`] before this node's next periodic renewal.
+    pub has_clock_jump: bool,
+    /// Of the renewal that this grant answers.
+    pub round_trip: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct LeaseHolder {
+    read_mode: ReadMode,
     leases: BTreeMap<LeaseId, Lease>,
     grantors: BTreeMap<NodeId, Grantor>,
     /// Request IDs are never reused, so an old grant cannot answer a new renewal.
     last_id: u64,
+    /// When the next round of confirmations is due at their fixed pace.
+    pace_time: Time,
 }
 
 impl LeaseHolder {
+    pub fn new(read_mode: ReadMode) -> Self {
+        Self { read_mode, ..Self::default() }
+    }
+
+    /// The status of a lease before its first renewal.
+    pub fn get_initial_status(&self) -> LeaseStatus {
+        let confirmed_time = Time(if self.read_mode == ReadMode::Lease { u64::MAX } else { 0 });
+        LeaseStatus { confirmed_time, ..LeaseStatus::default() }
+    }
+
     pub fn add_claim(&mut self, claim: &Claim) -> LeaseId {
         self.last_id += 1;
-        let renewal_times = [None; REPLICA_COUNT];
-        let lease = Lease { claim: *claim, ranges: vec![claim.slots], renewal_times };
+        let lease = Lease {
+            claim: *claim,
+            ranges: vec![claim.slots],
+            status: self.get_initial_status(),
+            renewal_times: [None; REPLICA_COUNT],
+            is_granted_by: [false; REPLICA_COUNT],
+            clock_revision: 0,
+            last_arrival: None,
+            baseline: None,
+            has_clock_agreement: false,
+        };
         self.leases.insert(LeaseId(self.last_id), lease);
         LeaseId(self.last_id)
+    }
+
+    /// Records whether `node` is in the owner's zone.
+    pub fn set_local(&mut self, node: NodeId, is_local: bool) {
+        self.grantors.entry(node).or_default().is_local = is_local;
+    }
+
+    pub fn set_connected(&mut self, node: NodeId, channel: Channel, is_connected: bool) {
+        let state = &mut self.grantors.entry(node).or_default().channels[channel as usize];
+        *state = ChannelState::default();
+        state.is_connected = is_connected;
     }
 
     /// Gives the learner its vote in the leases whose slots are all in `slots`.
@@ -128,13 +223,15 @@ impl LeaseHolder {
     }
 
     /// `now` must be read before the request is sent.
-    pub fn build_renewal(&mut self, node: NodeId, now: ClockReading) -> LeaseRequest {
+    pub fn build_renewal(
+        &mut self,
+        node: NodeId,
+        channel: Channel,
+        now: ClockReading,
+    ) -> LeaseRequest {
         self.last_id += 1;
         let grantor = self.grantors.entry(node).or_default();
-        if grantor.pending_renewals.len() == MAX_PENDING_RENEWALS {
-            grantor.pending_renewals.pop_front();
-        }
-        grantor.pending_renewals.push_back((self.last_id, now));
+        grantor.channels[channel as usize].record_renewal(self.last_id, now);
         let leases = self.leases.values().filter(|lease| lease.claim.replicas.contains(&node));
         let slots = leases
             .flat_map(|lease| lease.ranges.iter().map(|&range| (range, lease.claim.epoch)))
@@ -159,33 +256,105 @@ impl LeaseHolder {
         is_current.then_some(()).ok_or(ProtocolError::Superseded)
     }
 
-    pub fn handle_grant(&mut self, node: NodeId, grant: &LeaseGrant) -> GrantOutcome {
+    /// `now` must be read after the grant was received.
+    pub fn handle_grant(
+        &mut self,
+        (node, channel): (NodeId, Channel),
+        grant: &LeaseGrant,
+        clocks: &mut StorageClocks,
+        now: Time,
+    ) -> GrantOutcome {
         let removed = self.remove_slots(&grant.fenced_slots).into_iter();
         let fenced_slots = removed.map(|(claim, range)| (range, claim.epoch)).collect();
         let mut outcome = GrantOutcome { fenced_slots, ..GrantOutcome::default() };
 
         let grantor = self.grantors.entry(node).or_default();
-        let pending = &mut grantor.pending_renewals;
-        let Some(index) = pending.iter().position(|entry| entry.0 == grant.request_id) else {
+        let Some(renewal) = grantor.channels[channel as usize].take_renewal(grant.request_id)
+        else {
             return outcome;
         };
-        outcome.send_time = pending.drain(..=index).next_back().map(|entry| entry.1);
-        grantor.last_grant_id = grant.request_id;
+        let send_time = renewal.monotonic;
+        grantor.round_trip = now.duration_since(send_time);
+        outcome.round_trip = Some(grantor.round_trip);
+        if channel == Channel::Periodic {
+            (grantor.last_grant_id, grantor.answered_time) = (grant.request_id, Some(send_time));
+        }
+        // Confirmations are frequent, so they change the time only if they contradict it.
+        let offset = ClockOffset::new(grant.wall_clock_ms, send_time, now);
+        if (channel == Channel::Periodic || !clocks.is_consistent(node, offset))
+            && clocks.record_clock(node, grant.wall_clock_ms, send_time, now)
+        {
+            (grantor.clock_jump_time, outcome.has_clock_jump) = (Some(now), true);
+        }
+        let is_comparable = grantor.is_local
+            && matches!(self.read_mode, ReadMode::Zone { host } if grant.host.is_some_and(|other| other != host));
+        let sample = is_comparable.then_some(ClockSample {
+            send_time,
+            receive_time: now,
+            replica_time: Time(grant.monotonic_ns),
+            boot_count: grant.boot_count,
+        });
+
+        let mut has_mismatch = false;
         for (&id, lease) in &mut self.leases {
-            if let Some(index) = lease.claim.replicas.iter().position(|&replica| replica == node)
-                && lease.claim.learner != Some(node)
-                && lease.is_covered_by(&grant.slots)
-            {
-                lease.renewal_times[index] = outcome.send_time;
-                let quorum_time = find_quorum_value(lease.renewal_times);
-                outcome.renewed_leases.extend(quorum_time.map(|time| (id, time)));
+            let Some(index) = lease.claim.replicas.iter().position(|&replica| replica == node)
+            else {
+                continue;
+            };
+            let old_status = lease.status;
+            let is_granted = lease.claim.learner != Some(node) && lease.is_covered_by(&grant.slots);
+            lease.is_granted_by[index] = is_granted;
+            if is_granted {
+                let mut grantors =
+                    lease.claim.replicas.iter().filter_map(|id| self.grantors.get(id));
+                let local = grantors.find(|grantor| grantor.is_local);
+                lease.record_grant(index, renewal, local.map(|grantor| &grantor.clock_samples));
+                outcome.jumped_leases.extend(lease.update_clock_offset(clocks).then_some(id));
             }
+            if self.grantors[&node].is_local {
+                let comparison =
+                    sample.zip(lease.baseline).map(|(new, old)| new.compare_with_earlier(old));
+                has_mismatch |= comparison == Some(Comparison::Mismatch);
+                lease.has_clock_agreement = is_granted && comparison == Some(Comparison::Agreement);
+                if lease.has_clock_agreement {
+                    lease.status.confirmed_time = lease.status.confirmed_time.max(send_time);
+                }
+            }
+            outcome
+                .changed_leases
+                .extend((lease.status != old_status).then_some((id, lease.status)));
+        }
+        if let Some(sample) = sample {
+            self.record_clock_sample(node, sample, has_mismatch);
         }
         outcome
     }
 
-    pub fn get_replicas(&self, id: LeaseId) -> Option<[NodeId; REPLICA_COUNT]> {
-        Some(self.leases.get(&id)?.claim.replicas)
+    /// After a mismatch, reads need a quorum until one has granted a renewal that was sent later.
+    fn record_clock_sample(&mut self, node: NodeId, sample: ClockSample, has_mismatch: bool) {
+        let samples = &mut self.grantors.entry(node).or_default().clock_samples;
+        if has_mismatch {
+            samples.clear();
+            let leases = self.leases.values_mut();
+            for lease in leases.filter(|lease| lease.claim.replicas.contains(&node)) {
+                (lease.baseline, lease.has_clock_agreement) = (None, false);
+            }
+        }
+        samples.record_sample(sample);
+    }
+
+    /// Whether an append connection to `node` that has waited since `start_time` must wait further.
+    /// Only a later grant shows whether the records that it would carry are misdated.
+    pub fn is_clock_reading_pending(&self, node: NodeId, start_time: Time, now: Time) -> bool {
+        self.grantors.get(&node).is_some_and(|grantor| {
+            grantor.answered_time.is_some_and(|time| time < start_time)
+                // A jump counts only once another replica's grant shows it too.
+                || grantor.clock_jump_time.is_some_and(|time| now < time + LEASE_DURATION)
+        })
+    }
+
+    pub fn get_status(&self, id: LeaseId) -> Option<LeaseStatus> {
+        Some(self.leases.get(&id)?.status)
     }
 
     pub fn list_slots(&self, id: LeaseId) -> Vec<(SlotRange, Epoch)> {
@@ -212,6 +381,33 @@ impl LeaseHolder {
 }
 
 impl Lease {
+    fn record_grant(
+        &mut self,
+        index: usize,
+        renewal: ClockReading,
+        samples: Option<&ClockSamples>,
+    ) {
+        self.renewal_times[index] = self.renewal_times[index].max(Some(renewal));
+        let quorum_time = find_quorum_value(self.renewal_times);
+        if let Some(renewal) = quorum_time.filter(|&time| time > self.status.renewal) {
+            self.status.renewal = renewal;
+            self.status.confirmed_time = self.status.confirmed_time.max(renewal.monotonic);
+            self.baseline = samples.and_then(|samples| samples.find_baseline(renewal.monotonic));
+        }
+    }
+
+    /// Returns whether the time has jumped ahead.
+    fn update_clock_offset(&mut self, clocks: &StorageClocks) -> bool {
+        if self.status.renewal == ClockReading::default()
+            || std::mem::replace(&mut self.clock_revision, clocks.get_revision())
+                == clocks.get_revision()
+        {
+            return false;
+        }
+        let Some(new) = clocks.find_median_offset(self.claim.replicas) else { return false };
+        self.status.clock_offset.replace(new).is_some_and(|old| old.is_behind(new))
+    }
+
     fn is_covered_by(&self, slots: &[(SlotRange, Epoch)]) -> bool {
         self.ranges.iter().all(|held| {
             let mut next_slot = held.first;
@@ -224,89 +420,5 @@ impl Lease {
             }
             true
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
-    const EPOCH: Epoch = Epoch(4);
-
-    fn create_holder(learner: Option<NodeId>) -> (LeaseHolder, LeaseId) {
-        let mut holder = LeaseHolder::default();
-        let slots = SlotRange::new(0, 9);
-        let id = holder.add_claim(&Claim {
-            slots,
-            epoch: EPOCH,
-            replicas: NODES,
-            learner,
-            released_epoch: None,
-        });
-        (holder, id)
-    }
-
-    fn make_reading(milliseconds: u64) -> ClockReading {
-        ClockReading { monotonic: Time(milliseconds * 1_000_000), wall_clock_ms: milliseconds }
-    }
-
-    fn request_grant(holder: &mut LeaseHolder, node: NodeId, milliseconds: u64) -> LeaseGrant {
-        let request = holder.build_renewal(node, make_reading(milliseconds));
-        let LeaseRequest::Renew { request_id, slots, .. } = request else { panic!() };
-        LeaseGrant { request_id, slots, fenced_slots: Vec::new(), wall_clock_ms: 0, boot_count: 1 }
-    }
-
-    fn renew_lease(holder: &mut LeaseHolder, node: NodeId, milliseconds: u64) -> GrantOutcome {
-        let grant = request_grant(holder, node, milliseconds);
-        holder.handle_grant(node, &grant)
-    }
-
-    #[test]
-    fn earlier_boot_of_a_grantor_is_refused() {
-        let mut holder = LeaseHolder::default();
-        let actual = [1, 2, 1, 0, 2].map(|count| holder.record_boot_count(NODES[0], count).is_ok());
-        assert_eq!(actual, [true, true, false, true, true]);
-    }
-
-    #[test]
-    fn delayed_grant_counts_from_its_own_send_time() {
-        let (mut holder, id) = create_holder(None);
-        let delayed = request_grant(&mut holder, NODES[0], 10);
-        request_grant(&mut holder, NODES[0], 15_000);
-        assert_eq!(renew_lease(&mut holder, NODES[1], 15_000).renewed_leases, []);
-        assert_eq!(
-            holder.handle_grant(NODES[0], &delayed).renewed_leases,
-            [(id, make_reading(10))]
-        );
-    }
-
-    #[test]
-    fn learner_grant_and_partial_grant_do_not_count() {
-        let (mut holder, _) = create_holder(Some(NODES[2]));
-        renew_lease(&mut holder, NODES[0], 10);
-        assert_eq!(renew_lease(&mut holder, NODES[2], 10).renewed_leases, []);
-        let mut partial = request_grant(&mut holder, NODES[1], 10);
-        partial.slots = vec![(SlotRange::new(0, 4), EPOCH), (SlotRange::new(6, 9), EPOCH)];
-        assert_eq!(holder.handle_grant(NODES[1], &partial).renewed_leases, []);
-    }
-
-    #[test]
-    fn fenced_and_released_slots_are_not_renewed() {
-        let (mut holder, _) = create_holder(None);
-        let mut grant = request_grant(&mut holder, NODES[0], 10);
-        grant.fenced_slots = vec![(SlotRange::new(3, 4), EPOCH)];
-        assert_eq!(holder.handle_grant(NODES[0], &grant).fenced_slots, grant.fenced_slots);
-        assert_eq!(holder.release(&[(SlotRange::new(8, 20), EPOCH)]).len(), 3);
-        let expected = [(SlotRange::new(0, 2), EPOCH), (SlotRange::new(5, 7), EPOCH)];
-        assert_eq!(request_grant(&mut holder, NODES[1], 20).slots, expected);
-    }
-
-    #[test]
-    fn wall_clock_jump_ends_lease() {
-        let deadline = make_reading(1000).add_lease_duration();
-        assert!(make_reading(1236).is_before(deadline));
-        assert!(!make_reading(1237).is_before(deadline));
-        assert!(!ClockReading { wall_clock_ms: 16_000, ..make_reading(1001) }.is_before(deadline));
     }
 }

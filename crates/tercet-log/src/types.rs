@@ -54,6 +54,11 @@ define_identifier! {
     Incarnation(u64)
 }
 
+define_identifier! {
+    /// A physical machine: a hash of the `--host` of its nodes.
+    HostId(u64)
+}
+
 /// A non-empty range of valid slots, both ends included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "(Slot, Slot)", into = "(Slot, Slot)")]

@@ -1,7 +1,8 @@
 //! Models of one slot's protocol, which stateright checks in every interleaving.
 //!
 //! [`LogModel`] covers fencing, tail recovery, disk rollback and replica change. [`LeaseModel`]
-//! covers read leases. They check the rules, not the code, and share no code with the product.
+//! covers read leases. [`ConfirmationModel`] and [`HoldModel`] cover reads and writes after a clock
+//! has stopped. They check the rules, not the code, and share no code with the product.
 //!
 //! A request and its durable effect on a replica are one step, which can happen at any time after
 //! the sender is able to send it, any number of times, or never. That stands for delay,
@@ -9,12 +10,16 @@
 
 #![forbid(unsafe_code)]
 
+mod confirmation;
 mod controller;
+mod hold;
 mod lease;
 mod log;
 #[cfg(test)]
 mod tests;
 
+pub use confirmation::ConfirmationModel;
+pub use hold::HoldModel;
 pub use lease::LeaseModel;
 pub use log::LogModel;
 
@@ -92,6 +97,24 @@ pub enum Guard {
     ReleaseOneEpoch,
     /// A release notice cancels the lease barriers only if the adopted log ends in its epoch.
     CompareReleasedEpoch,
+    /// A read waits for a confirmation, although the lease covers it (I6).
+    ConfirmReads,
+    /// Only a renewal that was sent after the read's arrival confirms it.
+    RenewAfterArrival,
+    /// The local replica's grant suffices only if that replica has another host.
+    CompareHosts,
+    /// The same time must also have passed on its clock as on the owner's.
+    CompareClocks,
+    /// The round trips must be short enough to show that.
+    BoundAnswerDelay,
+    /// That time counts from a reading that arrived before the quorum's renewal was sent.
+    ReadBaselineBeforeRenewal,
+    /// A replica reads no records of an owner that has been silent.
+    HoldSilentOwner,
+    /// Only the echo of a grant from after the silence ends that hold.
+    EchoLaterGrant,
+    /// An owner reports a jump of the replica's clock before that echo.
+    ReportClockJump,
 }
 
 /// The size of a model, and the rule that it lacks.

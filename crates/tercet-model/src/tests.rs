@@ -5,7 +5,7 @@ use std::hash::Hash;
 
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
-use crate::{Guard, LeaseModel, LogModel, Parameters};
+use crate::{ConfirmationModel, Guard, HoldModel, LeaseModel, LogModel, Parameters};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Fault {
@@ -66,6 +66,39 @@ fn check_log(parameters: Parameters) {
 
 fn check_leases(parameters: Parameters, lease_ticks: u8) {
     check_model(LeaseModel { parameters, lease_ticks }, parameters);
+}
+
+fn check_stopped_clocks(has_one_host: bool, removed_guard: Option<Guard>) {
+    let parameters = Parameters { removed_guard, ..Parameters::default() };
+    check_model(ConfirmationModel { has_one_host, removed_guard }, parameters);
+}
+
+fn check_hold(removed_guard: Option<Guard>) {
+    check_model(HoldModel { removed_guard }, Parameters { removed_guard, ..Parameters::default() });
+}
+
+#[test]
+fn stopped_clocks_are_safe() {
+    check_stopped_clocks(false, None);
+    check_stopped_clocks(true, None);
+    check_hold(None);
+}
+
+#[test]
+fn stopped_clocks_need_each_guard() {
+    check_stopped_clocks(true, Some(Guard::CompareHosts));
+    for guard in [
+        Guard::ConfirmReads,
+        Guard::RenewAfterArrival,
+        Guard::CompareClocks,
+        Guard::BoundAnswerDelay,
+        Guard::ReadBaselineBeforeRenewal,
+    ] {
+        check_stopped_clocks(false, Some(guard));
+    }
+    for guard in [Guard::HoldSilentOwner, Guard::EchoLaterGrant, Guard::ReportClockJump] {
+        check_hold(Some(guard));
+    }
 }
 
 #[test]

@@ -133,6 +133,55 @@ const MUTATIONS: &[Mutation] = &[
         original: "self.update_tombstone(key_hash, key, true);",
         replacement: "self.update_tombstone(key_hash, key, false);",
     },
+    Mutation {
+        name: "confirmation of reads",
+        scenario: None,
+        path: "tercet-log/src/lease_holder.rs",
+        original: "arrival < self.confirmed_time",
+        replacement: "arrival < Time(u64::MAX)",
+    },
+    Mutation {
+        name: "comparison of hosts",
+        scenario: None,
+        path: "tercet-log/src/lease_holder.rs",
+        original: "other != host",
+        replacement: "other != host || other == host",
+    },
+    Mutation {
+        name: "comparison of clocks",
+        scenario: None,
+        path: "tercet-log/src/lease_holder/clock_comparison.rs",
+        original: "Duration = Duration::from_millis(2)",
+        replacement: "Duration = Duration::from_secs(99)",
+    },
+    Mutation {
+        name: "bound on the delay of the local grant",
+        scenario: None,
+        path: "tercet-log/src/lease_holder/clock_comparison.rs",
+        original: ".max(elapsed.abs_diff(max_elapsed))",
+        replacement: "",
+    },
+    Mutation {
+        name: "baseline from before the renewal",
+        scenario: None,
+        path: "tercet-log/src/lease_holder/clock_comparison.rs",
+        original: "sample.receive_time < renewal_time",
+        replacement: "sample.receive_time > Time(0)",
+    },
+    Mutation {
+        name: "hold of a silent owner's records",
+        scenario: None,
+        path: "tercet-log/src/replica/silent_owners.rs",
+        original: "Admission::Accept, Admission::Hold)",
+        replacement: "Admission::Accept, Admission::Accept)",
+    },
+    Mutation {
+        name: "report of a clock jump",
+        scenario: None,
+        path: "tercet-log/src/lease_holder.rs",
+        original: "(Some(now), true)",
+        replacement: "(Some(now), false)",
+    },
 ];
 
 /// Makes a compute node believe in its lease forever, and learn of a fence only by appending.
@@ -147,8 +196,8 @@ const IGNORED_LEASE: [Mutation; 3] = [
     Mutation {
         name: "lease validity",
         scenario: None,
-        path: "tercet-compute/src/replication/leases.rs",
-        original: "arrival.monotonic < monotonic",
+        path: "tercet-log/src/lease_holder.rs",
+        original: "arrival.monotonic < self.renewal.monotonic",
         replacement: "true",
     },
     Mutation {
@@ -161,8 +210,8 @@ const IGNORED_LEASE: [Mutation; 3] = [
 ];
 
 /// The starts of the simulator's messages. A lack of progress is the weakest, so it is last.
-const VIOLATION_PREFIXES: [&str; 7] =
-    ["P1:", "P1 or P3:", "P2:", "I4:", "I5 or I6:", "I10:", "P5:"];
+const VIOLATION_PREFIXES: [&str; 8] =
+    ["P1:", "P1 or P3:", "P2:", "I4:", "I5 or I6:", "I10:", "Expiry:", "P5:"];
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -172,6 +221,9 @@ struct Arguments {
     /// Run real processes under tercet-chaos instead of the simulator
     #[arg(long)]
     processes: bool,
+    /// Remove only the mechanisms whose names contain this text
+    #[arg(default_value = "")]
+    filter: String,
 }
 
 impl Mutation {
@@ -196,7 +248,7 @@ fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let workspace = &copy_sources()?;
     let mut missed_count = 0;
-    for mutation in MUTATIONS {
+    for mutation in MUTATIONS.iter().filter(|mutation| mutation.name.contains(&arguments.filter)) {
         let findings = match (arguments.processes, mutation.scenario) {
             (false, _) => mutation.apply(workspace, || run_simulator(workspace))?,
             (true, Some(scenario)) => {
@@ -248,7 +300,7 @@ fn run_cargo(workspace: &Path, arguments: &str, last_argument: &str) -> Result<(
 /// Returns an invariant that the random seeds report as violated, and one that the scripts do.
 fn run_simulator(workspace: &Path) -> Result<Vec<String>> {
     let mut findings = Vec::new();
-    for module in ["seeds", "recovery"] {
+    for module in ["seeds", "recovery", "stopped_clocks"] {
         let (_, report) =
             run_cargo(workspace, "test -p tercet-sim --test simulation", &format!("{module}::"))?;
         let prefix = VIOLATION_PREFIXES.into_iter().find(|prefix| report.contains(prefix));

@@ -27,6 +27,8 @@ struct SlotHistory {
     committed: Vec<Entry>,
     /// The highest epoch that has started to serve.
     serving_epoch: Epoch,
+    /// Records with the time of a clock that had stopped, which their owner must withdraw.
+    misdated: Vec<LogPosition>,
 }
 
 #[derive(Default)]
@@ -74,6 +76,10 @@ impl Checker {
         let mut new_entries = Vec::new();
         while position.lsn > history.committed.len() as Lsn {
             let entry = history.entries[&position];
+            assert!(
+                !history.misdated.contains(&position),
+                "Expiry: slot {slot} committed {position:?}, which has the time of a stopped clock"
+            );
             new_entries.push(entry);
             position = entry.previous;
         }
@@ -92,7 +98,15 @@ impl Checker {
         history.serving_epoch = history.serving_epoch.max(epoch);
     }
 
-    /// The owner of `epoch` would answer a read now.
+    pub fn record_misdated(&mut self, slot: Slot, position: LogPosition) {
+        self.get_history(slot).misdated.push(position);
+    }
+
+    pub fn get_serving_epoch(&mut self, slot: Slot) -> Epoch {
+        self.get_history(slot).serving_epoch
+    }
+
+    /// The lease of `epoch` holds now, by clocks that have not stopped.
     pub fn check_lease_read(&mut self, slot: Slot, epoch: Epoch) {
         let serving_epoch = self.get_history(slot).serving_epoch;
         assert!(

@@ -10,8 +10,20 @@ use tercet_log::replica::ReplicaLimits;
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
 use tercet_storage::node::NodeOptions;
 
+use crate::context::{Context, HostId};
+
+/// The `--host` of the nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Machines {
+    Unknown,
+    OnePerZone,
+    OnePerNode,
+}
+
 #[derive(Clone, Debug)]
 pub struct Config {
+    pub machines: Machines,
+    pub has_clock_drift: bool,
     pub storage_node_count: usize,
     pub compute_node_count: usize,
     /// Its `slot_ranges` are the sample of slots that have logs.
@@ -28,6 +40,8 @@ impl Default for Config {
     /// One slot on a fast, reliable network, for scripted tests.
     fn default() -> Self {
         Self {
+            machines: Machines::Unknown,
+            has_clock_drift: true,
             storage_node_count: 3,
             compute_node_count: 3,
             node_options: NodeOptions {
@@ -74,7 +88,23 @@ impl Config {
             max_disk_latency: Duration::from_micros(choose(&[300, 5000, 50_000])),
             request_interval: Some(Duration::from_millis(choose(&[60, 150, 400]))),
             storage_replacement_delay: Duration::from_millis(choose(&[0, 500, 600_000])),
+            machines: [Machines::Unknown, Machines::OnePerZone, Machines::OnePerNode]
+                [choose(&[0, 1, 2, 2]) as usize],
+            has_clock_drift: choose(&[0, 1, 1]) == 1,
         }
+    }
+
+    pub(crate) fn get_machine(
+        &self,
+        context: &Context,
+        host: HostId,
+    ) -> Option<tercet_log::HostId> {
+        let index = match self.machines {
+            Machines::Unknown => return None,
+            Machines::OnePerZone => context.hosts[host].zone,
+            Machines::OnePerNode => host,
+        };
+        Some(tercet_log::HostId(index as u64))
     }
 
     pub fn iter_sampled_slots(&self, range: SlotRange) -> impl Iterator<Item = Slot> {

@@ -54,6 +54,11 @@ pub struct Host {
     /// The speed of the monotonic clock, in 1/1024 of real time.
     pub clock_rate: u64,
     pub wall_clock_offset_ms: u64,
+    /// For how long both clocks stop in all, up to `freeze_deadline`.
+    pub frozen_duration: Duration,
+    pub freeze_deadline: Time,
+    /// The monotonic clock during the last freeze.
+    pub frozen_clock: Time,
     /// The earliest pending [`Timer::Deadline`].
     pub next_deadline: Option<Time>,
 }
@@ -70,14 +75,32 @@ pub struct Context {
 }
 
 impl Context {
+    /// Real time, less the time for which the host's clocks have stopped.
+    fn get_running_time(&self, host: HostId) -> Duration {
+        let host = &self.hosts[host];
+        self.now.max(host.freeze_deadline).duration_since(Time(0)) - host.frozen_duration
+    }
+
     pub fn read_clock(&self, host: HostId) -> Time {
-        Time(self.now.0 * self.hosts[host].clock_rate / 1024) + Duration::from_secs(host as u64 + 1)
+        let running_ns = self.get_running_time(host).as_nanos() as u64;
+        Time(running_ns * self.hosts[host].clock_rate / 1024) + Duration::from_secs(host as u64 + 1)
     }
 
     pub fn read_clocks(&self, host: HostId) -> ClockReading {
-        let monotonic = self.read_clock(host);
-        let wall_clock_ms = monotonic.0 / 1_000_000 + self.hosts[host].wall_clock_offset_ms;
-        ClockReading { monotonic, wall_clock_ms }
+        let wall_clock_ms =
+            self.get_running_time(host).as_millis() as u64 + self.hosts[host].wall_clock_offset_ms;
+        ClockReading { monotonic: self.read_clock(host), wall_clock_ms }
+    }
+
+    /// Pauses the host and stops its clocks, unless it is paused already.
+    pub fn freeze_host(&mut self, host: HostId, duration: Duration) {
+        let clock = self.read_clock(host);
+        let state = &mut self.hosts[host];
+        if state.pause_deadline.max(state.freeze_deadline) <= self.now {
+            (state.pause_deadline, state.freeze_deadline) =
+                (self.now + duration, self.now + duration);
+            (state.frozen_duration, state.frozen_clock) = (state.frozen_duration + duration, clock);
+        }
     }
 
     pub fn get_added_latency(&self, host: HostId) -> Duration {
@@ -130,7 +153,8 @@ impl Context {
         }
         let state = &mut self.hosts[host];
         state.generation += 1;
-        (state.is_listening, state.pause_deadline, state.next_deadline) = (false, Time(0), None);
+        (state.is_listening, state.pause_deadline, state.next_deadline) =
+            (false, state.freeze_deadline, None);
         self.set_timer(host, Timer::Start, downtime);
     }
 }

@@ -8,6 +8,7 @@ use tercet_cluster::{ClientCommand, Command, LeaderCommand};
 use tercet_log::SlotRange;
 use tercet_simdisk::DiskImage;
 
+use crate::config::Machines;
 use crate::context::{CONTROLLER_HOST, Event, HostId, ZONE_NAMES};
 use crate::simulation::Simulation;
 
@@ -18,6 +19,8 @@ pub enum Fault {
     /// Sockets go silent, and unsynced writes are dropped or torn.
     PowerLoss,
     Pause,
+    /// A pause that also stops the clocks, as a hypervisor's can.
+    Freeze,
     /// Blocks all of the host's traffic.
     Isolation,
     /// Separates the host's zone from the others and from the controller. An owner inside it then
@@ -76,10 +79,11 @@ impl Fault {
     }
 }
 
-const FAULT_WEIGHTS: [(Fault, usize); 22] = [
+const FAULT_WEIGHTS: [(Fault, usize); 23] = [
     (Fault::Kill, 6),
     (Fault::PowerLoss, 4),
     (Fault::Pause, 4),
+    (Fault::Freeze, 4),
     (Fault::Isolation, 2),
     (Fault::ZonePartition, 5),
     (Fault::OneWayPartition { receiver: 0 }, 10),
@@ -121,8 +125,12 @@ impl Simulation {
                 Fault::Lag => 8000,
                 _ => self.context.choose(&[30, 300, 300, 1500, 5000]),
             });
+            let freeze_duration = self.context.draw_duration(max_duration);
             for host in self.choose_targets(fault, damaged_zone) {
-                let duration = self.context.draw_duration(max_duration);
+                let duration = match fault {
+                    Fault::Freeze => self.adjust_freeze_duration(host, freeze_duration),
+                    _ => self.context.draw_duration(max_duration),
+                };
                 self.inject_fault(host, fault, duration);
             }
             // Most bugs need one fault during the recovery from another.
@@ -136,6 +144,15 @@ impl Simulation {
         }
         self.run_for(self.fault_deadline.duration_since(self.context.now));
         self.cancel_impossible_drains();
+    }
+
+    /// Zone reads assume that an owner's machine and its replica's do not stop for equally long.
+    fn adjust_freeze_duration(&self, host: HostId, duration: Duration) -> Duration {
+        if self.config.machines != Machines::OnePerNode {
+            return duration;
+        }
+        let remainder_ms = if self.storage_hosts.contains_key(&host) { 20 } else { 0 };
+        Duration::from_millis((duration.as_millis() as u64).next_multiple_of(100) + remainder_ms)
     }
 
     /// A zone in which every running storage node drains cannot replace a lost disk.
@@ -173,7 +190,8 @@ impl Simulation {
             let chosen = context.choose(&hosts);
             match context.random.random_range(0..20) {
                 0 => {}
-                1..3 => {
+                3..10 if fault != Fault::Freeze => hosts = vec![chosen],
+                1..10 => {
                     hosts.retain(|&host| context.hosts[host].zone == context.hosts[chosen].zone)
                 }
                 _ => hosts = vec![chosen],
@@ -199,7 +217,11 @@ impl Simulation {
                 self.stop_process(host, duration);
                 self.storage_hosts.entry(host).and_modify(|storage| storage.lose_power());
             }
-            Fault::Pause => context.hosts[host].pause_deadline = deadline,
+            Fault::Pause => {
+                let state = &mut context.hosts[host];
+                state.pause_deadline = deadline.max(state.freeze_deadline);
+            }
+            Fault::Freeze => context.freeze_host(host, duration),
             Fault::Isolation => self.isolate_host(host, duration),
             Fault::OneWayPartition { receiver } => {
                 context.network.block_link(host, receiver, deadline)

@@ -22,7 +22,7 @@ mod workload;
 
 use std::time::Duration;
 
-pub use config::Config;
+pub use config::{Config, Machines};
 pub use context::HostId;
 pub use fault::Fault;
 use rand::SeedableRng;

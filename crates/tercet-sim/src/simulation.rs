@@ -48,8 +48,15 @@ impl Simulation {
             added_latency: Duration::ZERO,
             latency_deadline: Time(0),
             // Two clocks differ by up to 4.8%; leases tolerate 5%.
-            clock_rate: [1000, 1024, 1048][random.random_range(0..3)],
+            clock_rate: match random.random_range(0..3) {
+                0 if config.has_clock_drift => 1000,
+                2 if config.has_clock_drift => 1048,
+                _ => 1024,
+            },
             wall_clock_offset_ms: 30_000,
+            frozen_duration: Duration::ZERO,
+            freeze_deadline: Time(0),
+            frozen_clock: Time(0),
             next_deadline: None,
         };
         let mut context = Context {
@@ -168,7 +175,8 @@ impl Simulation {
         } else if let Some(process) = self.compute_processes.get_mut(&host) {
             process.handle_timer(context, &self.config, timer);
         } else {
-            self.compute_processes.insert(host, Box::new(ComputeProcess::start(context, host)));
+            self.compute_processes
+                .insert(host, Box::new(ComputeProcess::start(context, &self.config, host)));
         }
     }
 
@@ -176,7 +184,7 @@ impl Simulation {
     fn check_leases(&mut self) {
         for process in self.compute_processes.values() {
             for &slot in &self.slots {
-                if let Some(epoch) = process.find_readable_epoch(&self.context, slot) {
+                if let Some(epoch) = process.find_leased_epoch(&self.context, slot) {
                     self.context.checker.check_lease_read(slot, epoch);
                 }
             }
@@ -243,6 +251,24 @@ impl Simulation {
 
     pub fn get_durable_log(&self, host: HostId, slot: Slot) -> Option<LogState> {
         Some(self.storage_hosts[&host].get_node()?.engine().get_log_state(slot))
+    }
+
+    pub fn get_statistics(&self) -> &Statistics {
+        &self.context.statistics
+    }
+
+    /// Returns whether `host` executed the read, which then waits for its confirmation.
+    pub fn execute_read(&mut self, host: HostId, slot: Slot) -> bool {
+        let Some(process) = self.compute_processes.get_mut(&host) else { return false };
+        let is_executed = process.execute_read(&mut self.context, slot);
+        process.drain_outputs(&mut self.context, &self.config);
+        is_executed
+    }
+
+    /// Fails the run if the record that `host` has last created for `slot` ever commits.
+    pub fn mark_last_record_misdated(&mut self, host: HostId, slot: Slot) {
+        let position = self.compute_processes[&host].get_last_position(slot);
+        self.context.checker.record_misdated(slot, position);
     }
 
     /// Returns whether `host` serves the slot and executed the write.

@@ -10,7 +10,10 @@ use std::{io, mem};
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use tercet_log::lease_holder::{ClockOffset, ClockReading, LeaseHolder, LeaseId};
+use tercet_log::lease_holder::{
+    CLOCK_READING_TIMEOUT, Channel, ClockOffset, ClockReading, LeaseHolder, LeaseId, LeaseStatus,
+    ReadMode,
+};
 use tercet_log::message::{Hello, LeaseGrant, LeaseRequest};
 use tercet_log::writer::Claim;
 use tercet_log::{
@@ -24,7 +27,6 @@ use tokio::time::{sleep, timeout};
 use super::appender::Appender;
 use super::storage_time::STORAGE_CLOCKS;
 use super::{SlotLog, read_clocks, read_time};
-use crate::config::ReadMode;
 
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(10);
 const GRANT_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -33,10 +35,10 @@ const UNKNOWN_CLOCK_OFFSET_MS: i64 = i64::MIN / 2;
 
 /// The lease of one claim.
 pub(super) struct SharedLease {
-    read_mode: ReadMode,
     /// When the last renewal that a quorum granted was sent; 0 before the first.
     renewal_monotonic_ns: AtomicU64,
     renewal_wall_clock_ms: AtomicU64,
+    confirmed_ns: AtomicU64,
     /// The bounds of the replicas' median clock, which are known from the first renewal on.
     min_clock_offset_ms: AtomicI64,
     max_clock_offset_ms: AtomicI64,
@@ -46,9 +48,9 @@ pub(super) struct SharedLease {
 }
 
 impl SharedLease {
-    fn new(read_mode: ReadMode, renewal_triggers: [Arc<Notify>; REPLICA_COUNT]) -> Self {
+    fn new(status: LeaseStatus, renewal_triggers: [Arc<Notify>; REPLICA_COUNT]) -> Self {
         Self {
-            read_mode,
+            confirmed_ns: AtomicU64::new(status.confirmed_time.0),
             renewal_monotonic_ns: AtomicU64::new(0),
             renewal_wall_clock_ms: AtomicU64::new(0),
             min_clock_offset_ms: AtomicI64::new(UNKNOWN_CLOCK_OFFSET_MS),
@@ -79,7 +81,13 @@ impl SharedLease {
     /// A pause can stop every local clock, and then only a later round trip reveals it.
     #[inline]
     pub fn needs_confirmation(&self, arrival: Time) -> bool {
-        self.read_mode == ReadMode::Quorum && self.get_renewal_time() <= arrival
+        !LeaseStatus { confirmed_time: self.get_confirmed_time(), ..LeaseStatus::default() }
+            .confirms(arrival)
+    }
+
+    #[inline]
+    pub fn get_confirmed_time(&self) -> Time {
+        Time(self.confirmed_ns.load(Acquire))
     }
 
     #[inline]
@@ -148,13 +156,11 @@ impl SharedLease {
         let monotonic = self.get_renewal_time();
         let renewal =
             ClockReading { monotonic, wall_clock_ms: self.renewal_wall_clock_ms.load(Relaxed) };
-        arrival.monotonic < monotonic
-            || (monotonic > Time(0) && arrival.is_before(renewal.add_lease_duration()))
+        LeaseStatus { renewal, ..LeaseStatus::default() }.covers(arrival)
     }
 }
 
 pub(super) struct Leases {
-    read_mode: ReadMode,
     appender: Arc<Appender>,
     /// Renewals are the node's sign of life, so they stop while its event loops are stuck.
     pub is_suspended: AtomicBool,
@@ -198,10 +204,6 @@ struct Link {
     round_trip: Option<Duration>,
     /// When the first renewal after the last grant was sent.
     unanswered_time: Option<Time>,
-    /// When the last answered renewal was sent.
-    answered_time: Option<Time>,
-    /// When a grant last showed that the node's clock had jumped ahead.
-    clock_jump_time: Option<Time>,
 }
 
 impl Link {
@@ -212,14 +214,14 @@ impl Link {
 
 impl Leases {
     pub fn new(read_mode: ReadMode, appender: Arc<Appender>) -> Self {
+        let holder = LeaseHolder::new(read_mode);
         Self {
-            read_mode,
             appender,
             is_suspended: AtomicBool::new(false),
             grant_count: AtomicU64::new(0),
             wait_count: Counter::default(),
-            latest_lease: SharedLease::new(read_mode, Default::default()),
-            state: Mutex::default(),
+            latest_lease: SharedLease::new(holder.get_initial_status(), Default::default()),
+            state: Mutex::new(State { holder, ..State::default() }),
         }
     }
 
@@ -227,7 +229,7 @@ impl Leases {
         let mut state = self.state.lock();
         let triggers =
             claim.replicas.map(|node| state.links.entry(node).or_default().trigger.clone());
-        let lease = Arc::new(SharedLease::new(self.read_mode, triggers));
+        let lease = Arc::new(SharedLease::new(state.holder.get_initial_status(), triggers));
         let id = state.holder.add_claim(claim);
         state.leases.insert(id, lease.clone());
         lease
@@ -253,8 +255,7 @@ impl Leases {
     /// Must precede each append connection to `node`. After a pause that stopped this node's clocks,
     /// the replicas close the old ones unread. Ending the epoch keeps its records from being resent.
     pub async fn withdraw_misdated_records(&self, node: NodeId) {
-        // A lease connection that fails must not prevent appends.
-        _ = timeout(2 * LEASE_DURATION, self.wait_for_clock_reading(node)).await;
+        _ = timeout(CLOCK_READING_TIMEOUT, self.wait_for_clock_reading(node)).await;
         let state = &mut *self.state.lock();
         for (id, mut lsns) in mem::take(&mut state.misdated_lsns) {
             if lsns.retain_uncommitted() {
@@ -268,14 +269,11 @@ impl Leases {
     async fn wait_for_clock_reading(&self, node: NodeId) {
         let start_time = read_time();
         self.state.lock().links.entry(node).or_default().trigger.notify_one();
-        // A jump counts only once another replica's grant shows it too.
-        let is_pending = |link: &Link| {
-            link.answered_time.is_some_and(|time| time < start_time)
-                || link.clock_jump_time.is_some_and(|time| read_time() < time + LEASE_DURATION)
-        };
+        let is_pending =
+            || self.state.lock().holder.is_clock_reading_pending(node, start_time, read_time());
         // The first claim must know whether to avoid the uncommitted records of `node`.
         let is_clock_unknown = || STORAGE_CLOCKS.lock().is_clock_slow(node).is_none();
-        while is_clock_unknown() || is_pending(&self.state.lock().links[&node]) {
+        while is_clock_unknown() || is_pending() {
             sleep(GRANT_POLL_INTERVAL).await;
         }
     }
@@ -381,7 +379,7 @@ impl Leases {
         let mut requests = link.releases.replace(Vec::new()).unwrap_or_default();
         if !self.is_suspended.load(Relaxed) {
             link.unanswered_time.get_or_insert(now.monotonic);
-            requests.push(state.holder.build_renewal(node, now));
+            requests.push(state.holder.build_renewal(node, Channel::Periodic, now));
         }
         requests
     }
@@ -405,58 +403,52 @@ impl Leases {
 
     fn handle_grant(&self, node: NodeId, grant: &LeaseGrant) -> io::Result<()> {
         self.grant_count.fetch_add(1, Relaxed);
-        let now = read_clocks();
+        let now = read_time();
         let state = &mut *self.state.lock();
         state.holder.record_boot_count(node, grant.boot_count).map_err(io::Error::other)?;
-        let outcome = state.holder.handle_grant(node, grant);
+        let source = (node, Channel::Periodic);
+        let outcome = state.holder.handle_grant(source, grant, &mut STORAGE_CLOCKS.lock(), now);
         self.appender.fence(&outcome.fenced_slots);
-        if let Some(ClockReading { monotonic: send_time, .. }) = outcome.send_time {
-            let has_jumped = STORAGE_CLOCKS.lock().record_clock(
-                node,
-                grant.wall_clock_ms,
-                send_time,
-                now.monotonic,
-            );
-            let round_trip = now.monotonic.duration_since(send_time);
-            let link = state.links.entry(node).or_default();
-            (link.round_trip, link.unanswered_time) = (Some(round_trip), None);
-            link.answered_time = Some(send_time);
-            if has_jumped {
-                link.clock_jump_time = Some(now.monotonic);
-                link.releases.get_or_insert_default().push(LeaseRequest::ClockJump);
-                link.trigger.notify_one();
-            }
+        let link = state.links.entry(node).or_default();
+        if outcome.round_trip.is_some() {
+            (link.round_trip, link.unanswered_time) = (outcome.round_trip, None);
+        }
+        if outcome.has_clock_jump {
+            link.releases.get_or_insert_default().push(LeaseRequest::ClockJump);
+            link.trigger.notify_one();
         }
         // A command checks the time just before it appends, so later records have the new one.
-        state.misdated_lsns.retain(|_, lsns| {
-            now.monotonic < lsns.jump_time + LEASE_DURATION || lsns.retain_uncommitted()
-        });
-        for (id, renewal) in outcome.renewed_leases {
+        state
+            .misdated_lsns
+            .retain(|_, lsns| now < lsns.jump_time + LEASE_DURATION || lsns.retain_uncommitted());
+        for (id, status) in outcome.changed_leases {
             let lease = &state.leases[&id];
-            let find_offset = |replicas| STORAGE_CLOCKS.lock().find_median_offset(replicas);
-            if let Some(offset) = state.holder.get_replicas(id).and_then(find_offset) {
-                let old_offset = lease.get_clock_offset();
+            if let Some(offset) = status.clock_offset {
                 lease.min_clock_offset_ms.store(offset.min_ms, Relaxed);
                 lease.max_clock_offset_ms.store(offset.max_ms, Relaxed);
-                if old_offset.max_ms != UNKNOWN_CLOCK_OFFSET_MS && old_offset.is_behind(offset) {
-                    let logs = self.appender.collect_logs(&state.holder.list_slots(id));
-                    // A command that is executing has yet to append its record.
-                    let lsns = logs.into_iter().map(|log| (log.clone(), log.last_lsn() + 1));
-                    let lsns = MisdatedLsns { jump_time: now.monotonic, lsns: lsns.collect() };
-                    state.misdated_lsns.insert(id, lsns);
-                }
             }
-            self.publish_renewal(lease, renewal);
-            if renewal.monotonic > self.latest_lease.get_renewal_time() {
-                self.publish_renewal(&self.latest_lease, renewal);
+            if outcome.jumped_leases.contains(&id) {
+                let logs = self.appender.collect_logs(&state.holder.list_slots(id));
+                // A command that is executing has yet to append its record.
+                let lsns = logs.into_iter().map(|log| (log.clone(), log.last_lsn() + 1));
+                state
+                    .misdated_lsns
+                    .insert(id, MisdatedLsns { jump_time: now, lsns: lsns.collect() });
             }
+            self.publish_status(lease, &status);
+            self.publish_status(&self.latest_lease, &status);
         }
         Ok(())
     }
 
-    fn publish_renewal(&self, lease: &SharedLease, renewal: ClockReading) {
-        lease.renewal_wall_clock_ms.store(renewal.wall_clock_ms, Relaxed);
-        if lease.renewal_monotonic_ns.swap(renewal.monotonic.0, Release) < renewal.monotonic.0 {
+    fn publish_status(&self, lease: &SharedLease, status: &LeaseStatus) {
+        let is_renewed = status.renewal.monotonic > lease.get_renewal_time();
+        if is_renewed {
+            lease.renewal_wall_clock_ms.store(status.renewal.wall_clock_ms, Relaxed);
+            lease.renewal_monotonic_ns.store(status.renewal.monotonic.0, Release);
+        }
+        lease.confirmed_ns.fetch_max(status.confirmed_time.0, Release);
+        if is_renewed {
             self.wake_lease_waiters(lease);
         }
     }
@@ -479,7 +471,7 @@ mod tests {
 
     #[test]
     fn nothing_has_expired_before_the_first_renewal() {
-        let lease = SharedLease::new(ReadMode::Lease, Default::default());
+        let lease = SharedLease::new(LeaseStatus::default(), Default::default());
         assert_eq!(lease.resolve_wall_clock_ms(read_clocks()), 0);
     }
 

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tercet_cluster::Topology;
 pub use tercet_log::lease_holder::ClockReading;
+use tercet_log::lease_holder::ReadMode;
 use tercet_log::message::{HandoffNotice, Hello};
 pub use tercet_log::writer::SlotStatus;
 use tercet_log::writer::{Claim, OutgoingNotice};
@@ -34,7 +35,7 @@ pub use self::capacity_gate::NoQuorum;
 use self::leases::Leases;
 pub use self::slot_log::{CommitError, Fenced, SlotLog};
 pub use self::storage_time::{read_storage_time_ms, read_timestamp_ms, track_controller_clocks};
-use crate::config::ComputeConfig;
+use crate::config::{self, ComputeConfig};
 use crate::event_loops::{EventLoops, spawn_event_loop};
 
 /// This many event loops would contend for the writer's lock.
@@ -118,7 +119,11 @@ impl Replicator {
         append_runtimes[0].spawn(appender.clone().forward_records());
         tokio::spawn(appender.clone().run_timer());
         let lease_runtime = spawn_runtime("leases")?;
-        let leases = Leases::new(config.ownership.read_mode, appender.clone());
+        let read_mode = match config.ownership.read_mode {
+            config::ReadMode::Lease => ReadMode::Lease,
+            config::ReadMode::Quorum => ReadMode::Quorum,
+        };
+        let leases = Leases::new(read_mode, appender.clone());
         let shared = Arc::new(Shared { network, node_id, incarnation, appender, leases });
         Ok((
             Arc::new(Self {

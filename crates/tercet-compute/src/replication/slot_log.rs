@@ -58,8 +58,8 @@ pub struct SlotLog {
     gate: Arc<CapacityGate>,
     waiters: Mutex<SmallVec<[(Lsn, Waker); 1]>>,
     lease: Arc<SharedLease>,
-    /// The send time of the last renewal that covered this slot. Set when it is fenced.
-    final_renewal_time: AtomicCell<Time>,
+    /// The lease's confirmed time when this slot was fenced.
+    final_confirmed_time: AtomicCell<Time>,
     appender: Arc<Appender>,
 }
 
@@ -85,7 +85,7 @@ impl SlotLog {
             gate,
             waiters: Mutex::default(),
             lease,
-            final_renewal_time: AtomicCell::new(Time(0)),
+            final_confirmed_time: AtomicCell::new(Time(0)),
             appender,
         }
     }
@@ -272,7 +272,7 @@ impl SlotLog {
     ) -> Poll<Result<(), CommitError>> {
         let confirmation = self.lease.poll_confirmation(arrival, waker);
         match self.status() {
-            SlotStatus::Fenced if arrival < self.final_renewal_time.load() => Poll::Ready(Ok(())),
+            SlotStatus::Fenced if arrival < self.final_confirmed_time.load() => Poll::Ready(Ok(())),
             SlotStatus::Fenced => Poll::Ready(Err(CommitError::Fenced)),
             _ if confirmation.is_pending() && read_time() > start_time + CONFIRMATION_TIMEOUT => {
                 Poll::Ready(Err(CommitError::TimedOut))
@@ -295,7 +295,7 @@ impl SlotLog {
     pub(super) fn publish_status(&self, status: SlotStatus, wakers: &mut impl Extend<Waker>) {
         let mut waiters = self.waiters.lock();
         if status == SlotStatus::Fenced && self.status() != status {
-            self.final_renewal_time.store(self.lease.get_renewal_time());
+            self.final_confirmed_time.store(self.lease.get_confirmed_time());
         }
         self.status.store(status);
         wakers.extend(waiters.drain(..).map(|waiter| waiter.1));

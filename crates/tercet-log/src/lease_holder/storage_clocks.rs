@@ -85,9 +85,22 @@ impl ControllerClocks {
 pub struct StorageClocks {
     offsets: BTreeMap<NodeId, ClockOffset>,
     pub controllers: ControllerClocks,
+    revision: u64,
 }
 
 impl StorageClocks {
+    /// Increases with each reading of a storage node's clock.
+    pub fn get_revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// Whether `offset` agrees with the known one of `node`, within their rounding.
+    pub fn is_consistent(&self, node: NodeId, offset: ClockOffset) -> bool {
+        let overlaps =
+            |old: &ClockOffset| old.min_ms <= offset.max_ms + 2 && offset.min_ms <= old.max_ms + 2;
+        self.offsets.get(&node).is_some_and(|old| overlaps(old) && !old.is_disputed())
+    }
+
     /// Records that `node` read `wall_clock_ms` between `send_time` and `now`. Returns whether its
     /// clock has jumped ahead.
     pub fn record_clock(
@@ -99,6 +112,7 @@ impl StorageClocks {
     ) -> bool {
         let new = ClockOffset::new(wall_clock_ms, send_time, now);
         let old = self.offsets.entry(node).or_insert(new);
+        self.revision += 1;
         let has_jumped = old.is_behind(new);
         // A slow round trip replaces a more precise offset only if it contradicts that.
         let is_slow = now.duration_since(send_time) >= LEASE_DURATION;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Hello;
-use crate::{Epoch, SlotRange};
+use crate::{Epoch, HostId, SlotRange};
 
 /// Compute node to storage node, on the lease connection.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -41,4 +41,8 @@ pub struct LeaseGrant {
     pub wall_clock_ms: u64,
     /// Of the grantor's disk, or 0 from an earlier release.
     pub boot_count: u64,
+    /// The machine of the grantor, if it has `--host`.
+    pub host: Option<HostId>,
+    /// Its monotonic clock, read after the request arrived. It is valid only with `host`.
+    pub monotonic_ns: u64,
 }

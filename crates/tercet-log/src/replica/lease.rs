@@ -86,6 +86,8 @@ impl Replica {
             fenced_slots: Vec::new(),
             wall_clock_ms,
             boot_count: self.mark.boot_count,
+            host: None,
+            monotonic_ns: now.0,
         };
         match request {
             LeaseRequest::Hello(_) | LeaseRequest::ClockJump => {

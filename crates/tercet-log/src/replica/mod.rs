@@ -1,8 +1,8 @@
 //! A storage node's side of the protocol in [`crate::message`], for all the slots that it hosts.
 //!
 //! [`Replica`] makes every decision about fences, appends, leases, reads and catch-up.
-//! [`FailureDetector`] turns lease renewals into health reports, and [`BootHistory`] detects a
-//! rolled-back disk.
+//! [`FailureDetector`] turns lease renewals into health reports, [`SilentOwners`] into holds of
+//! append connections, and [`BootHistory`] detects a rolled-back disk.
 
 mod absence;
 mod append;
@@ -15,6 +15,7 @@ mod held_records;
 mod hosting;
 mod lease;
 mod read;
+mod silent_owners;
 mod slot;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ pub use catch_up::{CopyId, SnapshotEnd};
 pub use disk_space::DiskSpace;
 pub use failure_detector::{FailureDetector, HealthView};
 pub use hosting::{Hosting, ReplicaRole, ReplicaStatus};
+pub use silent_owners::{Admission, SilentOwners};
 use tercet_prefetch::Lookahead;
 
 use self::append::AppendConnection;

@@ -2,19 +2,29 @@
 
 use std::time::Duration;
 
-use tercet_log::message::{Hello, LeaseGrant, LeaseRequest, WriterMessage};
-use tercet_log::{Epoch, LogPosition, NodeId, SlotRange};
+use tercet_log::lease_holder::{CLOCK_READING_TIMEOUT, Channel};
+use tercet_log::message::{Hello, LeaseRequest, WriterMessage};
+use tercet_log::{Epoch, LogPosition, NodeId, SlotRange, Time};
 
 use super::ComputeProcess;
-use crate::context::Context;
+use crate::config::Config;
+use crate::context::{Context, ZONE_NAMES};
 use crate::network::{Packet, Socket};
 
 #[derive(Default)]
 pub struct Link {
     append: Option<Socket>,
-    lease: Option<Socket>,
+    /// An append connection that waits for a clock reading, and since when.
+    new_append: Option<(Socket, Time)>,
+    pub lease: Option<Socket>,
     /// Of the last renewal on the current connection.
     pub round_trip: Option<Duration>,
+}
+
+impl Link {
+    fn list_sockets(&self) -> impl Iterator<Item = Socket> {
+        [self.append, self.new_append.map(|entry| entry.0), self.lease].into_iter().flatten()
+    }
 }
 
 impl ComputeProcess {
@@ -22,11 +32,14 @@ impl ComputeProcess {
         let lifecycle = self.lifecycle.as_ref().expect("only a registered node has links");
         let nodes = lifecycle.collect_storage_nodes(&self.session.topology);
         for (node, link) in self.links.extract_if(.., |node, _| !nodes.contains(node)) {
-            link.append.into_iter().chain(link.lease).for_each(|socket| context.close(socket));
+            link.list_sockets().for_each(|socket| context.close(socket));
+            self.lease_holder.set_connected(node, Channel::Periodic, false);
             self.writer.handle_disconnected(node);
         }
         for &node in &nodes {
             self.writer.set_min_boot_count(node, self.session.topology.get_min_boot_count(node));
+            let zone = &self.session.topology.storage_nodes[&node].zone;
+            self.lease_holder.set_local(node, zone == ZONE_NAMES[context.hosts[self.host].zone]);
         }
         if nodes.len() > self.links.len() {
             for node in nodes {
@@ -36,26 +49,48 @@ impl ComputeProcess {
         }
     }
 
+    fn build_hello(&self, node: NodeId) -> Hello {
+        Hello {
+            compute_node: self.node,
+            incarnation: self.incarnation,
+            storage_node: node,
+            witnessed_mark: self.writer.witnessed_mark(node),
+        }
+    }
+
     pub(super) fn connect_links(&mut self, context: &mut Context) {
-        for (&node, link) in &mut self.links {
-            let hello = Hello {
-                compute_node: self.node,
-                incarnation: self.incarnation,
-                storage_node: node,
-                witnessed_mark: self.writer.witnessed_mark(node),
-            };
-            let mut connect = |packet| {
-                let socket = self.session.connect_to_storage(context, self.host, node)?;
-                context.send(socket, packet);
-                Some(socket)
-            };
-            if link.append.is_none() {
-                link.append = connect(Packet::Writer(WriterMessage::Hello(hello)))
-                    .inspect(|_| self.writer.handle_connected(node));
+        let now = context.read_clock(self.host);
+        for node in Vec::from_iter(self.links.keys().copied()) {
+            let hello = self.build_hello(node);
+            let link = self.links.entry(node).or_default();
+            if link.append.is_none() && link.new_append.is_none() {
+                let socket = self.session.connect_to_storage(context, self.host, node);
+                link.new_append = socket.map(|socket| (socket, now));
             }
-            if link.lease.is_none() {
-                link.lease = connect(Packet::LeaseRequest(LeaseRequest::Hello(hello)));
+            if link.lease.is_none()
+                && let Some(socket) = self.session.connect_to_storage(context, self.host, node)
+            {
+                context.send(socket, Packet::LeaseRequest(LeaseRequest::Hello(hello)));
+                link.lease = Some(socket);
+                self.lease_holder.set_connected(node, Channel::Periodic, true);
             }
+        }
+    }
+
+    /// Sends `Hello` on the new append connections, after withdrawing any misdated records.
+    pub(super) fn open_append_connections(&mut self, context: &mut Context, config: &Config) {
+        let now = context.read_clock(self.host);
+        let is_ready = |(&node, link): (&NodeId, &Link)| {
+            let (socket, start_time) = link.new_append?;
+            let is_pending = self.lease_holder.is_clock_reading_pending(node, start_time, now);
+            (!is_pending || now >= start_time + CLOCK_READING_TIMEOUT).then_some((node, socket))
+        };
+        for (node, socket) in Vec::from_iter(self.links.iter().filter_map(is_ready)) {
+            self.withdraw_misdated_records(context, config);
+            context.send(socket, Packet::Writer(WriterMessage::Hello(self.build_hello(node))));
+            let link = self.links.entry(node).or_default();
+            (link.append, link.new_append) = (Some(socket), None);
+            self.writer.handle_connected(node);
         }
     }
 
@@ -63,15 +98,6 @@ impl ComputeProcess {
         if let Some(socket) = self.links.get_mut(&node).and_then(|link| link.append.take()) {
             context.close(socket);
             self.writer.handle_disconnected(node);
-        }
-    }
-
-    pub(super) fn renew_leases(&mut self, context: &mut Context) {
-        for (&node, link) in &self.links {
-            if let Some(socket) = link.lease {
-                let request = self.lease_holder.build_renewal(node, context.read_clocks(self.host));
-                context.send(socket, Packet::LeaseRequest(request));
-            }
         }
     }
 
@@ -100,35 +126,22 @@ impl ComputeProcess {
         packet: Packet,
     ) {
         let mut links = self.links.iter_mut();
-        let link = links.find(|(_, link)| [link.append, link.lease].contains(&Some(socket)));
+        let link = links.find(|(_, link)| link.list_sockets().any(|other| other == socket));
         let (&node, link) = link.expect("every open socket belongs to a link");
         match packet {
             Packet::Replica(message) => {
                 self.writer.handle_message(node, message, context.read_clock(self.host))
             }
-            Packet::LeaseGrant(grant) => self.handle_grant(context, node, &grant),
-            _ if link.lease == Some(socket) => (link.lease, link.round_trip) = (None, None),
+            Packet::LeaseGrant(grant) => {
+                self.handle_grant(context, (node, Channel::Periodic), &grant)
+            }
+            _ if link.lease == Some(socket) => {
+                (link.lease, link.round_trip) = (None, None);
+                self.lease_holder.set_connected(node, Channel::Periodic, false);
+            }
+            _ if link.new_append.take().is_some() => {}
             _ => self.close_append_connection(context, node),
         }
-    }
-
-    fn handle_grant(&mut self, context: &Context, node: NodeId, grant: &LeaseGrant) {
-        let outcome = self.lease_holder.handle_grant(node, grant);
-        if let Some(send_time) = outcome.send_time {
-            let round_trip = context.read_clock(self.host).duration_since(send_time.monotonic);
-            self.links.entry(node).or_default().round_trip = Some(round_trip);
-        }
-        let lifecycle = self.lifecycle.as_mut().expect("only a registered node has links");
-        for (range, epoch) in outcome.fenced_slots {
-            for (&slot, owned) in self.slots.range_mut(range.iter()) {
-                if owned.claim.epoch == epoch {
-                    owned.is_serving = false;
-                    self.writer.remove(slot);
-                    lifecycle.handle_fenced(slot, epoch);
-                }
-            }
-        }
-        self.renewal_times.extend(outcome.renewed_leases);
     }
 
     pub(super) fn send_messages(&mut self, context: &mut Context) {

@@ -2,6 +2,7 @@
 //! small driver.
 
 mod host;
+mod leases;
 mod links;
 mod reads;
 mod report;
@@ -17,7 +18,7 @@ use rand::RngExt;
 use tercet_cluster::{
     ClientCommand, CommandOutput, ComputeRegistration, HandoffPhase, RoundTripWindow,
 };
-use tercet_log::lease_holder::{ClockReading, LeaseHolder, LeaseId};
+use tercet_log::lease_holder::{LeaseHolder, LeaseId, ReadMode, StorageClocks};
 use tercet_log::writer::{Claim, Event, SlotStatus, Writer};
 use tercet_log::{
     Epoch, Incarnation, LEASE_RENEWAL_INTERVAL, LogPosition, Lsn, NodeId, Slot, SlotRange, Time,
@@ -25,6 +26,7 @@ use tercet_log::{
 use tercet_residency::{Fetcher, Lifecycle, Outcome, SchedulerConfig};
 
 use self::host::SimulatedHost;
+use self::leases::WaitingRead;
 use self::links::Link;
 use self::reads::{FetchToken, PendingRead};
 use self::tables::Operation;
@@ -72,7 +74,10 @@ pub struct ComputeProcess {
     lock_deadlines: BTreeMap<Slot, Time>,
     writer: Writer,
     lease_holder: LeaseHolder,
-    renewal_times: BTreeMap<LeaseId, ClockReading>,
+    storage_clocks: StorageClocks,
+    waiting_reads: Vec<WaitingRead>,
+    /// For the slots whose time has jumped ahead, the last record that may have the earlier time.
+    misdated_positions: BTreeMap<Slot, LogPosition>,
     links: BTreeMap<NodeId, Link>,
     slots: BTreeMap<Slot, OwnedSlot>,
     reads: BTreeMap<Socket, PendingRead>,
@@ -83,7 +88,7 @@ pub struct ComputeProcess {
 }
 
 impl ComputeProcess {
-    pub fn start(context: &mut Context, host: HostId) -> Self {
+    pub fn start(context: &mut Context, config: &Config, host: HostId) -> Self {
         let incarnation = Incarnation(context.random.random());
         let zone = ZONE_NAMES[context.hosts[host].zone].to_owned();
         let registration = ComputeRegistration {
@@ -92,6 +97,9 @@ impl ComputeProcess {
             bus_address: String::new(),
             incarnation,
         };
+        let read_mode = config
+            .get_machine(context, host)
+            .map_or(ReadMode::Quorum, |host| ReadMode::Zone { host });
         let mut session = Session::default();
         session.submit_command(
             context,
@@ -113,8 +121,10 @@ impl ComputeProcess {
             operations: Vec::new(),
             lock_deadlines: BTreeMap::new(),
             writer: Writer::default(),
-            lease_holder: LeaseHolder::default(),
-            renewal_times: BTreeMap::new(),
+            lease_holder: LeaseHolder::new(read_mode),
+            storage_clocks: StorageClocks::default(),
+            waiting_reads: Vec::new(),
+            misdated_positions: BTreeMap::new(),
             links: BTreeMap::new(),
             slots: BTreeMap::new(),
             reads: BTreeMap::new(),
@@ -128,13 +138,8 @@ impl ComputeProcess {
         self.writer.status(slot)
     }
 
-    /// The epoch in which the process would answer a read of `slot` now.
-    pub fn find_readable_epoch(&self, context: &Context, slot: Slot) -> Option<Epoch> {
-        let owned = self.slots.get(&slot).filter(|owned| owned.is_serving)?;
-        let deadline = self.renewal_times.get(&owned.lease)?.add_lease_duration();
-        let is_readable = self.get_status(slot)? != SlotStatus::Stalled
-            && context.read_clocks(self.host).is_before(deadline);
-        is_readable.then_some(owned.claim.epoch)
+    pub fn get_last_position(&self, slot: Slot) -> LogPosition {
+        LogPosition { epoch: self.slots[&slot].claim.epoch, lsn: self.slots[&slot].last_lsn }
     }
 
     pub fn handle_timer(&mut self, context: &mut Context, config: &Config, timer: Timer) {
@@ -164,6 +169,7 @@ impl ComputeProcess {
                 self.execute_requests(context);
             }
         }
+        self.open_append_connections(context, config);
         self.drain_outputs(context, config);
     }
 
@@ -171,12 +177,16 @@ impl ComputeProcess {
         let served_slots = self.slots.iter().filter(|(_, owned)| owned.is_serving);
         let epochs = Vec::from_iter(served_slots.map(|(&slot, owned)| (slot, owned.claim.epoch)));
         for (slot, epoch) in epochs {
-            self.writer.withdraw_tail(slot, epoch);
-            self.get_lifecycle().handle_fenced(slot, epoch);
-            self.drain_outputs(context, config);
-            self.get_lifecycle().claim_reserved_epoch(slot, epoch);
+            self.withdraw_epoch(context, config, slot, epoch);
         }
         self.drain_outputs(context, config);
+    }
+
+    fn withdraw_epoch(&mut self, context: &mut Context, config: &Config, slot: Slot, epoch: Epoch) {
+        self.writer.withdraw_tail(slot, epoch);
+        self.get_lifecycle().handle_fenced(slot, epoch);
+        self.drain_outputs(context, config);
+        self.get_lifecycle().claim_reserved_epoch(slot, epoch);
     }
 
     pub fn handle_packet(
@@ -204,6 +214,7 @@ impl ComputeProcess {
         } else {
             self.handle_link_packet(context, socket, packet);
         }
+        self.open_append_connections(context, config);
         self.drain_outputs(context, config);
     }
 
@@ -247,7 +258,8 @@ impl ComputeProcess {
         self.send_messages(context);
         let deadline = self.writer.next_timeout().min(self.get_lifecycle().next_timeout());
         let deadline = self.fetcher.next_timeout().map_or(deadline, |time| time.min(deadline));
-        context.set_deadline(self.host, deadline);
+        let poll_time = self.confirm_reads(context);
+        context.set_deadline(self.host, poll_time.map_or(deadline, |time| time.min(deadline)));
     }
 
     fn get_lifecycle(&mut self) -> &mut Lifecycle {

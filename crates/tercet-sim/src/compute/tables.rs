@@ -41,10 +41,7 @@ impl ComputeProcess {
     pub(super) fn execute_requests(&mut self, context: &mut Context) {
         let index = context.random.random_range(0..self.slots.len().max(1));
         let Some(&slot) = self.slots.keys().nth(index) else { return };
-        if let Some(epoch) = self.find_readable_epoch(context, slot) {
-            context.checker.check_lease_read(slot, epoch);
-            context.statistics.lease_reads += 1;
-        }
+        self.execute_read(context, slot);
         self.start_fetch(context, slot);
         for _ in 0..context.choose(&[1, 1, 1, 2, 6]) {
             self.execute_write(context, slot);

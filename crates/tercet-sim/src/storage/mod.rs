@@ -189,6 +189,7 @@ impl StorageHost {
             self.fs.clone(),
             NodeOptions {
                 trusts_disk: self.trusts_disk,
+                host: config.get_machine(context, self.host),
                 mark_store: Some(self.memory.clone()),
                 ..config.node_options.clone()
             },

@@ -9,6 +9,7 @@ use rand::RngExt;
 use tercet_engine::Result;
 use tercet_log::Time;
 use tercet_log::message::{Hello, LeaseRequest, ReadResponse, ReplicaMessage, WriterMessage};
+use tercet_log::replica::Admission;
 use tercet_simdisk::SimulatedFileSystem;
 use tercet_storage::node::{
     BatchOutcome, BatchWriter, CopyReceiver, FragmentAssembler, FragmentError, StorageNode,
@@ -31,6 +32,8 @@ pub struct StorageProcess {
     max_disk_latency: Duration,
 
     lease_sockets: BTreeMap<Socket, Hello>,
+    /// With the packets that are unread because of a hold.
+    append_sockets: BTreeMap<Socket, Vec<Packet>>,
     assemblers: BTreeMap<Socket, FragmentAssembler<SimulatedFileSystem>>,
     copies: BTreeMap<Socket, (CopyReceiver<SimulatedFileSystem>, Time)>,
 }
@@ -78,6 +81,7 @@ impl StorageProcess {
             max_disk_latency: config.max_disk_latency,
 
             lease_sockets: BTreeMap::new(),
+            append_sockets: BTreeMap::new(),
             assemblers: BTreeMap::new(),
             copies: BTreeMap::new(),
         }
@@ -145,6 +149,44 @@ impl StorageProcess {
         socket: Socket,
         packet: Packet,
     ) -> Result<()> {
+        let now = context.read_clock(self.host);
+        if let Some(held_packets) = self.append_sockets.get_mut(&socket)
+            && self.node.lock_silent_owners().check_admission(socket.into(), now) == Admission::Hold
+            // The server notices the end of a connection only when it reads.
+            && !(held_packets.is_empty() && matches!(packet, Packet::Closed))
+        {
+            context.statistics.held_messages += 1;
+            held_packets.push(packet);
+            return Ok(());
+        }
+        self.process_packet(context, session, socket, packet)?;
+        if !self.node.lock_silent_owners().take_admission_change() {
+            return Ok(());
+        }
+        for socket in Vec::from_iter(self.append_sockets.keys().copied()) {
+            let admission = self.node.lock_silent_owners().check_admission(socket.into(), now);
+            let packets = match admission {
+                Admission::Hold => continue,
+                Admission::Accept => std::mem::take(self.append_sockets.entry(socket).or_default()),
+                Admission::Disconnect => {
+                    context.close(socket);
+                    vec![Packet::Closed]
+                }
+            };
+            for packet in packets {
+                self.process_packet(context, session, socket, packet)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn process_packet(
+        &mut self,
+        context: &mut Context,
+        session: &Session,
+        socket: Socket,
+        packet: Packet,
+    ) -> Result<()> {
         let (node, now) = (&self.node, context.read_clock(self.host));
         match packet {
             Packet::Writer(WriterMessage::Hello(hello))
@@ -167,6 +209,14 @@ impl StorageProcess {
                 self.assemblers.entry(socket).and_modify(|assembler| assembler.cancel_record(slot));
             }
             Packet::Writer(message) => {
+                if let WriterMessage::Hello(Hello { incarnation, .. }) = message {
+                    node.lock_silent_owners().add_append_connection(
+                        socket.into(),
+                        incarnation,
+                        now,
+                    );
+                    self.append_sockets.insert(socket, Vec::new());
+                }
                 node.lock_replica()
                     .handle_message(socket.into(), message, now)
                     .expect("a valid message");
@@ -177,14 +227,12 @@ impl StorageProcess {
                 self.lease_sockets.insert(socket, hello);
             }
             Packet::LeaseRequest(request) => {
-                let wall_clock_ms = context.read_clocks(self.host).wall_clock_ms;
-                let grant = node.answer_lease_request(
-                    &self.lease_sockets[&socket],
-                    &request,
-                    now,
-                    wall_clock_ms,
-                );
-                context.send(socket, Packet::LeaseGrant(grant.expect("a valid request")));
+                let (hello, clocks) =
+                    (&self.lease_sockets[&socket], context.read_clocks(self.host));
+                let grant = node.handle_lease_request(hello, socket.into(), &request, clocks);
+                if let Some(grant) = grant.expect("a valid request") {
+                    context.send(socket, Packet::LeaseGrant(grant));
+                }
                 if node.has_unreported_return() {
                     self.send_report(context, session);
                 }
@@ -198,9 +246,11 @@ impl StorageProcess {
             }
             Packet::Closed => {
                 node.lock_replica().handle_disconnect(socket.into());
+                node.lock_silent_owners().remove_append_connection(socket.into());
+                self.append_sockets.remove(&socket);
                 self.assemblers.remove(&socket);
                 if let Some(hello) = self.lease_sockets.remove(&socket) {
-                    node.close_lease_connection(&hello, socket.into());
+                    node.close_lease_connection(&hello, socket.into(), now);
                     self.send_report(context, session);
                 }
             }

@@ -3,3 +3,4 @@
 mod detection;
 mod recovery;
 mod seeds;
+mod stopped_clocks;

@@ -35,12 +35,13 @@ use tercet_data::KeyHasher;
 use tercet_engine::fs::FileSystem;
 use tercet_engine::{Engine, EngineConfig, RecordFile, StagedSnapshot};
 use tercet_log::durable::LogState;
+use tercet_log::lease_holder::ClockReading;
 use tercet_log::message::{Hello, LeaseGrant, LeaseRequest};
 use tercet_log::replica::{
     ConnectionId, CopyId, FailureDetector, Hosting, ProtocolError, Replica, ReplicaLimits,
-    ReplicaRole, ReplicaStatus,
+    ReplicaRole, ReplicaStatus, SilentOwners,
 };
-use tercet_log::{NodeId, SlotRange, Time};
+use tercet_log::{HostId, NodeId, SlotRange, Time};
 pub use verified_scan::PeerReader;
 pub use volatile_mark::{MarkStore, VolatileMark};
 
@@ -61,6 +62,7 @@ pub struct NodeOptions {
     pub mark_store: Option<Arc<dyn MarkStore>>,
     /// The slots that exist, in ascending order. A simulation uses a sample.
     pub slot_ranges: Vec<SlotRange>,
+    pub host: Option<HostId>,
 }
 
 impl Default for NodeOptions {
@@ -72,6 +74,7 @@ impl Default for NodeOptions {
             trusts_disk: false,
             mark_store: None,
             slot_ranges: vec![SlotRange::ALL],
+            host: None,
         }
     }
 }
@@ -95,6 +98,7 @@ pub struct StorageNode<F: FileSystem> {
     hasher: KeyHasher,
     replica: Mutex<Replica>,
     detector: Mutex<FailureDetector>,
+    silent_owners: Mutex<SilentOwners>,
     maintenance: Mutex<MaintenanceState>,
     batch_timer: BatchTimer,
     marks: MarkRecorder,
@@ -141,6 +145,7 @@ impl<F: FileSystem> StorageNode<F> {
             engine,
             hasher: KeyHasher::new(topology.hash_seed),
             replica: Mutex::new(replica),
+            silent_owners: Mutex::default(),
             detector: Mutex::new(FailureDetector::new(now)),
             maintenance: Mutex::new(MaintenanceState::new(identity, now)),
             batch_timer: BatchTimer::default(),
@@ -252,24 +257,55 @@ impl<F: FileSystem> StorageNode<F> {
     ) -> Result<(), ProtocolError> {
         self.lock_replica().handle_hello(hello)?;
         self.detector.lock().handle_connect(hello, connection, now);
+        self.lock_silent_owners().add_lease_connection(connection, hello.incarnation, now);
         Ok(())
     }
 
-    pub fn answer_lease_request(
+    /// Handles a request of a connection that [`Self::open_lease_connection`] has opened.
+    pub fn handle_lease_request(
+        &self,
+        hello: &Hello,
+        connection: ConnectionId,
+        request: &LeaseRequest,
+        now: ClockReading,
+    ) -> Result<Option<LeaseGrant>, ProtocolError> {
+        let time = now.monotonic;
+        self.lock_silent_owners().handle_lease_request(
+            connection,
+            hello.incarnation,
+            request,
+            time,
+        );
+        match *request {
+            LeaseRequest::ClockJump => return Ok(None),
+            LeaseRequest::Renew { request_id, last_grant_id, .. } => {
+                self.detector.lock().handle_renewal(hello, request_id, last_grant_id, time);
+            }
+            _ => {}
+        }
+        self.grant_leases(hello, request, now).map(Some)
+    }
+
+    /// Answers `request` without counting it as a sign of life.
+    pub fn grant_leases(
         &self,
         hello: &Hello,
         request: &LeaseRequest,
-        now: Time,
-        wall_clock_ms: u64,
+        now: ClockReading,
     ) -> Result<LeaseGrant, ProtocolError> {
-        if let LeaseRequest::Renew { request_id, last_grant_id, .. } = *request {
-            self.detector.lock().handle_renewal(hello, request_id, last_grant_id, now);
-        }
-        self.lock_replica().handle_lease_request(hello.incarnation, request, now, wall_clock_ms)
+        let (holder, ClockReading { monotonic, wall_clock_ms }) = (hello.incarnation, now);
+        let grant =
+            self.lock_replica().handle_lease_request(holder, request, monotonic, wall_clock_ms)?;
+        Ok(LeaseGrant { host: self.options.host, ..grant })
     }
 
-    pub fn close_lease_connection(&self, hello: &Hello, connection: ConnectionId) {
+    pub fn close_lease_connection(&self, hello: &Hello, connection: ConnectionId, now: Time) {
         self.detector.lock().handle_disconnect(hello, connection);
+        self.lock_silent_owners().remove_lease_connection(connection, hello.incarnation, now);
+    }
+
+    pub fn lock_silent_owners(&self) -> MutexGuard<'_, SilentOwners> {
+        self.silent_owners.lock()
     }
 
     /// When the failure detector needs the next [`Self::build_report`].

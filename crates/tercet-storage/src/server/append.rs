@@ -14,13 +14,12 @@ use parking_lot::Mutex;
 use tercet_engine::fs::LocalFileSystem;
 use tercet_log::Time;
 use tercet_log::message::{Fragment, ReplicaMessage, WriterMessage};
-use tercet_log::replica::ConnectionId;
+use tercet_log::replica::{Admission, ConnectionId};
 use tercet_net::{Connection, Receiver, Sender};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::silent_owners::{Admission, OwnerConnections};
 use super::throttle::{Backlog, Throttle};
 use super::{Server, copy, read_clock};
 use crate::StorageConfig;
@@ -45,14 +44,15 @@ pub(super) struct AppendState {
     batch_started: watch::Sender<()>,
     reply_queues: Mutex<HashMap<ConnectionId, Replies>>,
     throttle: Mutex<Throttle>,
-    pub connections: Mutex<OwnerConnections>,
+    /// Signals the end of a hold.
+    admissions_changed: watch::Sender<()>,
 }
 
 impl AppendState {
     pub fn new(config: &StorageConfig) -> Self {
         let throttle = Throttle::new(config.memtable_size.as_u64()).into();
-        let (batch_requested, batch_started, reply_queues, connections) = Default::default();
-        Self { batch_requested, batch_started, reply_queues, throttle, connections }
+        let (batch_requested, batch_started, reply_queues, admissions_changed) = Default::default();
+        Self { batch_requested, batch_started, reply_queues, throttle, admissions_changed }
     }
 
     /// Must follow every input to the replica that can queue a write, reply or copy request.
@@ -109,6 +109,22 @@ impl Server {
         self.wait_for_backlog(self.charge_append(byte_count, read_clock()), || {}).await;
     }
 
+    /// Must follow every event of a lease connection.
+    pub(super) fn publish_admissions(&self) {
+        if self.node.lock_silent_owners().take_admission_change() {
+            self.append.admissions_changed.send_replace(());
+        }
+    }
+
+    fn has_admission(&self, id: ConnectionId, expected: Admission) -> bool {
+        self.node.lock_silent_owners().check_admission(id, read_clock()) == expected
+    }
+
+    async fn wait_for_admission(&self, id: ConnectionId, expected: Admission) {
+        let mut changes = self.append.admissions_changed.subscribe();
+        _ = changes.wait_for(|()| self.has_admission(id, expected)).await;
+    }
+
     /// Closes the connection if its queue is full.
     fn send_reply(&self, id: ConnectionId, message: ReplicaMessage) {
         let mut queues = self.append.reply_queues.lock();
@@ -147,7 +163,6 @@ pub(super) async fn serve_connection(
     reply_sender.try_send(ReplicaMessage::DiskFull(server.node.lock_replica().is_disk_full()))?;
     server.append.reply_queues.lock().insert(id, reply_sender);
     let (file_sender, file_messages) = mpsc::channel(MAX_QUEUED_FRAGMENTS);
-    let (admission_sender, mut admission) = watch::channel(Admission::Accept);
     let hello_accepted = Notify::new();
     let send_after_hello = async {
         // The owner attributes the greeting to the node that its `Hello` names, which may be another.
@@ -157,14 +172,14 @@ pub(super) async fn serve_connection(
     let result = tokio::select! {
         biased;
         result = send_after_hello => result,
-        result = receive_messages(server, id, connection.receiver, file_sender, admission_sender, &hello_accepted) => result,
+        result = receive_messages(server, id, connection.receiver, file_sender, &hello_accepted) => result,
         result = write_record_files(server, id, file_messages) => result,
-        _ = admission.wait_for(|&admission| admission == Admission::Disconnect) => {
+        () = server.wait_for_admission(id, Admission::Disconnect) => {
             Err(anyhow::anyhow!("the owner was silent, and its clocks may have stopped"))
         }
     };
     server.append.reply_queues.lock().remove(&id);
-    server.append.connections.lock().remove_append_connection(id);
+    server.node.lock_silent_owners().remove_append_connection(id);
     server.node.lock_replica().handle_disconnect(id);
     result
 }
@@ -174,18 +189,19 @@ async fn receive_messages(
     id: ConnectionId,
     mut receiver: Receiver,
     file_sender: mpsc::Sender<WriterMessage>,
-    admission_sender: watch::Sender<Admission>,
     hello_accepted: &Notify,
 ) -> anyhow::Result<()> {
     let mut assembler = FragmentAssembler::new(id);
-    let mut admission = admission_sender.subscribe();
     loop {
         let message = receiver.receive().await?;
         if let WriterMessage::Hello(hello) = &message {
-            let connections = &mut server.append.connections.lock();
-            connections.add_append_connection(id, hello.incarnation, admission_sender.clone());
-        } else if *admission.borrow() != Admission::Accept {
-            admission.wait_for(|&admission| admission == Admission::Accept).await?;
+            server.node.lock_silent_owners().add_append_connection(
+                id,
+                hello.incarnation,
+                read_clock(),
+            );
+        } else if !server.has_admission(id, Admission::Accept) {
+            server.wait_for_admission(id, Admission::Accept).await;
         }
         let byte_count = match &message {
             WriterMessage::Append { records, .. } => records.0.len(),

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use tercet_cluster::{STORAGE_REPORT_INTERVAL, StorageReport};
 use tercet_log::Time;
+use tercet_log::lease_holder::ClockReading;
 use tercet_log::message::{Hello, LeaseRequest};
 use tercet_log::replica::{ConnectionId, ProtocolError};
 use tercet_net::{Connection, clock};
 use tokio::time::timeout;
 
-use super::silent_owners::{Admission, MIN_SILENCE_DURATION};
 use super::{Server, read_clock};
 
 pub(super) async fn serve_connection(
@@ -22,11 +22,10 @@ pub(super) async fn serve_connection(
     };
     server.node.open_lease_connection(&hello, id, read_clock())?;
     server.report_requested.notify_one();
-    server.append.connections.lock().add_lease_connection(id, hello.incarnation);
     let result = answer_requests(server, id, &hello, connection).await;
-    server.append.connections.lock().remove_lease_connection(id, hello.incarnation);
     // The kernel closes the sockets of a killed process, so this report starts the takeover.
-    server.node.close_lease_connection(&hello, id);
+    server.node.close_lease_connection(&hello, id, read_clock());
+    server.publish_admissions();
     server.report_requested.notify_one();
     result
 }
@@ -37,42 +36,21 @@ async fn answer_requests(
     hello: &Hello,
     mut connection: Connection,
 ) -> anyhow::Result<()> {
-    let set_admission = |admission| {
-        server.append.connections.lock().set_admission(id, hello.incarnation, admission)
-    };
-    // `first_request_id` is that of the first renewal on this connection, or after the last silence.
-    let (mut is_silent, mut first_request_id, mut has_seen_clock) = (false, None, false);
     loop {
-        let Ok(request) = timeout(MIN_SILENCE_DURATION, connection.receive()).await else {
-            if !is_silent {
-                set_admission(Admission::Hold);
-            }
-            (is_silent, first_request_id, has_seen_clock) = (true, None, false);
-            continue;
-        };
-        let request = request?;
-        match request {
-            LeaseRequest::ClockJump => {
-                set_admission(Admission::Disconnect);
-                continue;
-            }
-            LeaseRequest::Renew { request_id, last_grant_id, .. } if !has_seen_clock => {
-                is_silent = false;
-                has_seen_clock = last_grant_id >= *first_request_id.get_or_insert(request_id);
-                if has_seen_clock {
-                    set_admission(Admission::Accept);
-                }
-            }
-            _ => {}
-        }
-        let wall_clock_ms = clock::read_wall_clock_ms();
-        let grant =
-            server.node.answer_lease_request(hello, &request, read_clock(), wall_clock_ms)?;
+        let request = connection.receive().await?;
+        let grant = server.node.handle_lease_request(hello, id, &request, read_clocks())?;
+        server.publish_admissions();
         if server.node.has_unreported_return() {
             server.report_requested.notify_one();
         }
-        connection.send(&grant).await?;
+        if let Some(grant) = grant {
+            connection.send(&grant).await?;
+        }
     }
+}
+
+fn read_clocks() -> ClockReading {
+    ClockReading { monotonic: read_clock(), wall_clock_ms: clock::read_wall_clock_ms() }
 }
 
 pub(super) async fn send_reports(server: Arc<Server>) {

@@ -25,7 +25,6 @@ mod read;
 mod readiness;
 mod replica_recovery;
 mod scrub;
-mod silent_owners;
 mod throttle;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,6 +1,6 @@
 //! What clients see of a write that has executed and cannot commit.
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Proxy, Role, wait_until};
 
 use crate::support::{Client, configure_single_node, start_single_node};
 
@@ -41,15 +41,26 @@ pub fn resume_storage(cluster: &Cluster) {
 
 #[test]
 fn other_connections_read_the_committed_value_without_waiting() {
-    // A quorum read would wait for the paused replicas.
-    let cluster = configure_single_node().env("TERCET_READ_MODE", "lease").start();
-    wait_until("a read within the lease", DEFAULT_TIMEOUT, || {
-        let _writer = start_uncommitted_increment(&cluster);
-        let reply = Client::connect_to_first(&cluster).call("GET k");
-        resume_storage(&cluster);
-        assert_ne!(reply.as_integer(), Some(1));
-        reply.as_integer() == Some(0)
-    });
+    for builder in
+        [configure_single_node(), configure_single_node().env("TERCET_READ_MODE", "lease")]
+    {
+        let mut cluster = builder.start();
+        let nodes = cluster.find_nodes(Role::Storage).into_iter();
+        let proxies = Vec::from_iter(
+            nodes.map(|node| Proxy::insert_before_node(&mut cluster, node, f64::INFINITY)),
+        );
+        cluster.connect().call_until_success(["SET", "k", "committed"]);
+        let [mut writer, mut reader] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+        reader.call("CONFIG RESETSTAT");
+        // Only the append connections stall, so the replicas still confirm reads.
+        proxies.iter().for_each(|proxy| proxy.set_held_text(Some("uncommitted")));
+        writer.send("GETSET k uncommitted");
+        reader.wait_for_reply("INFO commandstats", "cmdstat_getset");
+        reader.assert_replies("GET k", "'committed'");
+        proxies.iter().for_each(|proxy| proxy.set_held_text(None));
+        writer.assert_received("'committed'");
+        reader.assert_replies("GET k", "'uncommitted'");
+    }
 }
 
 #[test]

@@ -6,9 +6,8 @@ use std::time::{Duration, Instant};
 use tercet_log::HashRange;
 use tercet_log::message::{ReadItem, ReadOperation, ReadTarget};
 use tercet_net::Service;
-use tercet_testkit::{Cluster, KnownLimits, NodeIndex, Role, wait_until};
+use tercet_testkit::{Cluster, KnownLimits, NodeIndex, Proxy, Role, wait_until};
 
-use crate::proxy::Proxy;
 use crate::wire::WireClient;
 use crate::{read_metric, wait_for_metric};
 
@@ -72,13 +71,6 @@ fn empty_disk_is_rebuilt_although_the_write_rate_exceeds_the_catch_up_rate() {
     }
 }
 
-fn restart_behind_proxy(cluster: &mut Cluster, node: NodeIndex, bytes_per_second: f64) {
-    let address = format!("127.0.0.1:{}", cluster.allocate_port());
-    Proxy::start(&address, bytes_per_second).set_target(&cluster.node(node).address);
-    cluster.node_mut(node).set_flag("--advertise", &address);
-    cluster.restart(node);
-}
-
 /// Returns a witness whose partner has failed, its other peer, and the bytes that it had copied.
 /// The peer sends at most `bytes_per_second` on each connection.
 fn start_without_partner(bytes_per_second: f64) -> (Cluster, [NodeIndex; 2], u64) {
@@ -87,7 +79,7 @@ fn start_without_partner(bytes_per_second: f64) -> (Cluster, [NodeIndex; 2], u64
     cluster.connect().call_until_success(["SET", "key", "witnessed"]);
     let start_bytes = read_copied_bytes(&cluster, witness);
     cluster.kill(partner);
-    restart_behind_proxy(&mut cluster, peer, bytes_per_second);
+    Proxy::insert_before_node(&mut cluster, peer, bytes_per_second);
     (cluster, [witness, peer], start_bytes)
 }
 
@@ -142,11 +134,11 @@ fn snapshot_for_a_repair_waits_for_the_commit_of_the_newest_record() {
 fn writes_resume_within_the_outage_limit_if_both_remaining_replicas_lag() {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
     let [witness, peer, partner] = cluster.find_nodes(Role::Storage).try_into().unwrap();
-    restart_behind_proxy(&mut cluster, partner, 1e6);
+    Proxy::insert_before_node(&mut cluster, partner, 1e6);
     for node in [witness, peer] {
         cluster.kill(node);
         (0..24).for_each(|_| write_large_value(&cluster));
-        restart_behind_proxy(&mut cluster, node, 1e6);
+        Proxy::insert_before_node(&mut cluster, node, 1e6);
     }
     cluster.kill(partner);
     let address = &cluster.get_addresses(Role::Compute)[0];

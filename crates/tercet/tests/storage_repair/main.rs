@@ -7,7 +7,6 @@ mod differing_replicas;
 mod fencing;
 mod full_disks;
 mod peer_partition;
-mod proxy;
 mod readiness;
 mod reads;
 mod shared_address;

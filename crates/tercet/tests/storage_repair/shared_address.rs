@@ -5,10 +5,10 @@ use std::net::Shutdown;
 use tercet_log::NodeId;
 use tercet_log::message::{ReadClass, ReadOperation, ReadRequest, ReadResponse};
 use tercet_net::Service;
+use tercet_testkit::Proxy;
 
 use super::*;
 use crate::data_directory::start_copy;
-use crate::proxy::Proxy;
 use crate::wire::{WireClient, find_storage_node};
 
 #[test]
