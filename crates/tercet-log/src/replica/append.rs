@@ -253,7 +253,7 @@ impl Replica {
             obligation.map(|obligation| obligation.partners.clone()).unwrap_or_default();
         // With the witnessed records the promise needs no partner's. It has them only then, because a
         // claim that adopts them waits for a pass over the witness log.
-        if let Some(obligation) = obligation.filter(|_| self.catch_up.reads_witness_logs)
+        if let Some(obligation) = obligation
             && partners.iter().any(|partner| self.down_nodes.contains(partner))
         {
             (history, last_lsn, partners) =

@@ -65,7 +65,6 @@ pub(super) struct CatchUp {
     uncommitted_records: Vec<(Slot, Lsn)>,
     /// What may be copied beyond the driver's rate limit, because writes have extended the gaps.
     credit_bytes: usize,
-    pub reads_witness_logs: bool,
 }
 
 impl CatchUp {
@@ -103,11 +102,6 @@ impl CatchUp {
 }
 
 impl Replica {
-    /// Lets this replica replace a witness's failed partner. Needs cluster version 5.
-    pub fn enable_witness_log_reads(&mut self) {
-        self.catch_up.reads_witness_logs = true;
-    }
-
     /// When [`Self::poll_copy_requests`] has work next.
     pub fn get_copy_deadline(&self) -> Option<Time> {
         self.catch_up.deadline
@@ -194,7 +188,7 @@ impl Replica {
             let may_be_witnessed = copy.kind == CopyKind::LongGap
                 || (copy.kind == CopyKind::ShortGap
                     && copy.slots.iter().any(|&slot| self.has_down_peer(slot)));
-            if may_be_witnessed && self.catch_up.reads_witness_logs {
+            if may_be_witnessed {
                 ReadOperation::ReadLogAndWitnessLog { starts }
             } else {
                 ReadOperation::ReadLog { starts, committed_only: copy.kind == CopyKind::Committed }

@@ -44,7 +44,6 @@ pub(super) struct SpaceState {
     tail_bytes: u64,
     /// What the owners were last told.
     record_limit: Option<u64>,
-    announces_record_limit: bool,
     /// Where and when an exhausted replica next asks for snapshots.
     shrink_cursor: Slot,
     shrink_time: Time,
@@ -53,15 +52,7 @@ pub(super) struct SpaceState {
 impl Default for SpaceState {
     fn default() -> Self {
         let (level, tail_bytes, record_limit, shrink_cursor, shrink_time) = Default::default();
-        Self {
-            level,
-            spare_bytes: u64::MAX,
-            tail_bytes,
-            record_limit,
-            announces_record_limit: false,
-            shrink_cursor,
-            shrink_time,
-        }
+        Self { level, spare_bytes: u64::MAX, tail_bytes, record_limit, shrink_cursor, shrink_time }
     }
 }
 
@@ -133,18 +124,12 @@ impl Replica {
         self.announce_record_limit();
     }
 
-    /// Needs cluster version 5.
-    pub fn enable_record_limit(&mut self) {
-        self.space.announces_record_limit = true;
-    }
-
     /// Tells the owners their equal shares of the spare space. One more share is left for small
     /// records, and for an owner that has yet to connect.
     pub(super) fn announce_record_limit(&mut self) {
         let share_count = self.connections.len().max(1) as u64 + 1;
         let limit = self.space.spare_bytes / SPARE_BYTES_PER_RECORD_BYTE / share_count;
-        let limit =
-            (self.space.announces_record_limit && limit < MAX_RECORD_LIMIT).then_some(limit);
+        let limit = (limit < MAX_RECORD_LIMIT).then_some(limit);
         if std::mem::replace(&mut self.space.record_limit, limit) != limit {
             self.broadcast_message(&ReplicaMessage::RecordLimit(limit));
         }

@@ -223,8 +223,6 @@ impl<F: FileSystem> StorageNode<F> {
         if replica.check_boot_count(topology.get_min_boot_count(self.id)).is_err() {
             return;
         }
-        replica.enable_record_limit();
-        replica.enable_witness_log_reads();
         replica.set_lost_nodes(lost_nodes.map(|(&id, _)| id).collect());
         replica.handle_topology(&hostings, down_nodes, now);
     }

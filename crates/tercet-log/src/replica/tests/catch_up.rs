@@ -298,8 +298,13 @@ fn records_are_requested_from_other_peer_when_no_snapshot_arrives() {
         };
         (0..earlier_failure_count).for_each(|_| drop(fail_request(ReadError::Unreadable)));
         let too_old_peer = fail_request(ReadError::TooOld).storage_node;
-        let retry = std::iter::repeat_with(|| fail_request(ReadError::Unreadable))
-            .find(|request| matches!(request.operation, ReadOperation::ReadLog { .. }));
+        let retry =
+            std::iter::repeat_with(|| fail_request(ReadError::Unreadable)).find(|request| {
+                matches!(
+                    request.operation,
+                    ReadOperation::ReadLog { .. } | ReadOperation::ReadLogAndWitnessLog { .. }
+                )
+            });
         assert_ne!(retry.unwrap().storage_node, too_old_peer, "{earlier_failure_count}");
     }
 }

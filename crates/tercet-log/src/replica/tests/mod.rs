@@ -212,7 +212,7 @@ impl Harness {
                 ReplicaMessage::Witnessed(slots) => {
                     replies.witnessed_lsns.extend(slots.iter().map(|(progress, _)| progress.lsn));
                 }
-                ReplicaMessage::DiskFull(_) => {}
+                ReplicaMessage::DiskFull(_) | ReplicaMessage::RecordLimit(_) => {}
                 other => panic!("only the driver sends {other:?}"),
             }
         }
