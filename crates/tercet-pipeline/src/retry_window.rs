@@ -23,6 +23,15 @@ pub enum FailoverRetry {
     OnRandomNodes(Duration),
 }
 
+impl FailoverRetry {
+    pub fn get_duration(self) -> Duration {
+        match self {
+            Self::Unguarded => Duration::ZERO,
+            Self::Within(duration) | Self::OnRandomNodes(duration) => duration,
+        }
+    }
+}
+
 /// What a node knows of one slot's last failure.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SlotRecovery {

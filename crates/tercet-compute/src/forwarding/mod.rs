@@ -51,6 +51,8 @@ pub(crate) struct Request {
     pub commands: Bytes,
     /// 0 if the user has none.
     pub user_creation_id: u64,
+    /// For how long after a slot's recovery the client's writes are refused.
+    pub retry_window_ms: u32,
 }
 
 pub(crate) struct Tunnel {

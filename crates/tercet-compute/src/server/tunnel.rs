@@ -198,6 +198,7 @@ mod tests {
                 hop_count,
                 commands,
                 user_creation_id,
+                retry_window_ms: 0,
             };
             sender.send(&request).await.unwrap();
             for stall in [20 * PARK_TIMEOUT, PARK_TIMEOUT] {

@@ -37,6 +37,8 @@ const INSPECTION_DURATION: Duration = Duration::from_secs(5);
 pub(super) struct Forwarding {
     /// The number of tunnels that the session's commands have passed.
     pub hop_count: u8,
+    /// [`Request::retry_window_ms`], if the session serves a tunnel.
+    pub retry_window_ms: u32,
     /// Until its time, a command for one of these slots could overtake the retry of an earlier one.
     retry_deadlines: HashMap<Slot, Time>,
     /// The slots of redirected blocking commands, until the input behind those has been dispatched.
@@ -555,6 +557,7 @@ impl Session {
         state.set_user(user.unwrap_or_else(|| User::new(&request.user_name).into()), true);
         state.set_protocol(if request.is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 });
         state.forwarding.hop_count = request.hop_count;
+        state.forwarding.retry_window_ms = request.retry_window_ms;
         self.parser.set_limits(super::get_request_limits(state));
     }
 

@@ -205,6 +205,7 @@ impl SessionState {
             is_resp3: self.protocol == Protocol::Resp3,
             hop_count: self.forwarding.hop_count + 1,
             commands: commands.into(),
+            retry_window_ms: self.get_failover_retry().get_duration().as_millis() as u32,
         };
         let connection = &mut tunnel.connection;
         let mut may_execute = !tunnel.is_new;

@@ -1,5 +1,7 @@
 //! Applies the connection's [`tercet_pipeline::RetryWindow`].
 
+use std::time::Duration;
+
 use tercet_commands::{CommandResult, Handler, ServerCommand};
 use tercet_log::{Slot, Time};
 use tercet_pipeline::{FailoverRetry, make_retry_window_error};
@@ -9,10 +11,19 @@ use crate::owned_command::OwnedCommand;
 use crate::replication::read_time;
 
 impl SessionState {
+    #[inline]
+    pub(super) fn get_failover_retry(&self) -> FailoverRetry {
+        match self.forwarding.retry_window_ms {
+            0 => self.client.get_profile().failover_retry,
+            // The forwarding node has the client's connection, and applies the rest.
+            milliseconds => FailoverRetry::Within(Duration::from_millis(milliseconds.into())),
+        }
+    }
+
     /// Whether a write for `slot` may be a retry, and so must be neither executed nor forwarded.
     #[inline]
     pub(super) fn is_in_retry_window(&self, slot: Slot, arrival: Time) -> bool {
-        let retry = self.client.get_profile().failover_retry;
+        let retry = self.get_failover_retry();
         retry != FailoverRetry::Unguarded && {
             let (mut window, now) = (self.retry_window.get(), read_time());
             let recovery = self.node.ownership.recoveries.get_recovery(slot, now);
@@ -46,7 +57,7 @@ impl SessionState {
     pub(super) fn record_outage(&self, slot: Slot) {
         let (ownership, topology) = (&self.node.ownership, self.node.controller.get_topology());
         let owner = topology.slots.get(slot).map(|placement| placement.assigned_owner);
-        if self.client.get_profile().failover_retry != FailoverRetry::Unguarded
+        if self.get_failover_retry() != FailoverRetry::Unguarded
             && owner.is_some_and(|owner| owner.incarnation == ownership.incarnation)
         {
             ownership.recoveries.begin_outage(slot);

@@ -6,7 +6,7 @@
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_until};
 
 use crate::forwarding::count_forwarded_commands;
-use crate::support::{Client, drain_owner, start_single_node};
+use crate::support::{Client, drain_owner};
 use crate::uncommitted_writes::resume_storage;
 
 const REFUSED: &str = "-UNKNOWNOUTCOME Slot 15495 has just recovered from a failure...";
@@ -98,20 +98,34 @@ fn planned_move_after_a_takeover_refuses_no_write() {
     select_clients(&cluster, clients)[0].assert_replies("INCR a", "1");
 }
 
-#[test]
-fn write_that_awaits_the_end_of_a_storage_outage_is_refused() {
-    let cluster = start_single_node();
-    let connect = |library| Client::connect_to_first(&cluster).set_library(library, "6.2.0");
-    connect("ioredis").assert_replies("SET a 0", "+OK");
+/// Sends `pipeline`, which starts with `INCR a`, to the owner of `node_key` as an outage ends.
+fn assert_refusal_after_storage_outage(node_key: &str, pipeline: &str) {
+    let cluster = Cluster::start();
+    let address = &cluster.node(cluster.find_owner(node_key)).address;
+    cluster.connect().call_until_success(["SET", "a", "0"]);
     cluster.find_nodes(Role::Storage)[..2].iter().for_each(|&index| cluster.pause(index));
-    wait_until("the node has closed its connections", DEFAULT_TIMEOUT, || {
-        cluster.read_log(cluster.find_nodes(Role::Compute)[0]).contains("no slot has a lease")
-    });
-    let mut client = connect("ioredis");
-    client.send("INCR a");
+    for index in cluster.find_nodes(Role::Compute) {
+        wait_until("the node has closed its connections", DEFAULT_TIMEOUT, || {
+            cluster.read_log(index).contains("no slot has a lease")
+        });
+    }
+    let mut client = Client::connect(address).set_library("ioredis", "6.2.0");
+    client.send(pipeline);
     resume_storage(&cluster);
     let reply = client.receive();
     let code = reply.as_error().and_then(|error| error.split(' ').next());
     assert!(matches!(code, Some("UNKNOWNOUTCOME" | "CLUSTERDOWN")), "INCR returned {reply:?}");
+    let mut client = Client::connect_to_owner(&cluster, "a").set_library("ioredis", "6.2.0");
     client.wait_for_reply("SET a 5 GET", "\"0\"");
+}
+
+#[test]
+fn write_that_awaits_the_end_of_a_storage_outage_is_refused() {
+    assert_refusal_after_storage_outage("a", "INCR a");
+}
+
+/// Only the owner knows of the outage.
+#[test]
+fn forwarded_write_that_awaits_the_end_of_a_storage_outage_is_refused() {
+    assert_refusal_after_storage_outage("b", "INCR a\nINCR c");
 }
