@@ -1,6 +1,6 @@
 // Writes to the slot of `order` through several ioredis clients with default settings, across a fault.
 //
-// Usage: crash_order.js ioredis5|ioredis6 busy|idle|watch STOP_FILE PORT
+// Usage: crash_order.js ioredis5|ioredis6 busy|reading-busy|idle|watch STOP_FILE PORT
 // Prints `ready` before the fault may start, and one line of counts for each client at the end.
 
 import { existsSync } from "node:fs";
@@ -70,6 +70,14 @@ const scenarios = {
   // No write waits for an earlier reply.
   async busy(writer) {
     for (; !existsSync(stopFile); await sleep(5)) writer.send();
+  },
+
+  // Reads on every node let the healthy ones make the client reload its map.
+  async "reading-busy"(writer) {
+    for (; !existsSync(stopFile); await sleep(5)) {
+      writer.send();
+      for (const key of ["a", "b", "c"]) writer.client.get(key).catch(() => {});
+    }
   },
 
   // The first requests after the fault are a burst of writes.

@@ -5,7 +5,7 @@
 use std::fs::File;
 use std::time::Duration;
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, expect_known_failure, wait_until};
 
 use crate::{build_script_command, wait_for_success};
 
@@ -88,11 +88,34 @@ fn kill_during_commit(cluster: &Cluster, owner: NodeIndex) {
     storage_nodes.iter().for_each(|&index| cluster.resume(index));
 }
 
+fn pause_storage_quorum(cluster: &Cluster, owner: NodeIndex) {
+    let storage_nodes = &cluster.find_nodes(Role::Storage)[..2];
+    storage_nodes.iter().for_each(|&index| cluster.pause(index));
+    wait_until("the owner has closed its connections", DEFAULT_TIMEOUT, || {
+        cluster.read_log(owner).contains("no slot has a lease")
+    });
+    std::thread::sleep(Duration::from_secs(2));
+    storage_nodes.iter().for_each(|&index| cluster.resume(index));
+}
+
 /// Returns when a connection that is opened now would get no error.
-fn kill_and_outwait_window(cluster: &Cluster, owner: NodeIndex) {
-    cluster.kill(owner);
+fn wait_for_window_end(cluster: &Cluster) {
     cluster.connect().call_until_success(["SET", "order", "1"]);
     std::thread::sleep(Duration::from_secs(2));
+}
+
+fn kill_and_wait(cluster: &Cluster, owner: NodeIndex) {
+    cluster.kill(owner);
+    wait_for_window_end(cluster);
+}
+
+/// For a known issue of ioredis that reorders writes, and loses none.
+fn expect_reordered_writes(scenario: &'static str, inject_fault: impl FnOnce(&Cluster, NodeIndex)) {
+    let programs = [("ioredis6", scenario)];
+    let clients = run_across_fault(&programs, inject_fault);
+    assert!(clients.iter().all(|get_count| get_count("lost") == 0));
+    let is_ordered = clients.iter().all(|get_count| get_count("reordered") == 0);
+    expect_known_failure(is_ordered.then_some(()).ok_or("ioredis reordered writes".into()));
 }
 
 #[test]
@@ -108,28 +131,39 @@ fn redis_py_repeats_no_write_after_a_crash() {
 
 #[test]
 fn concurrent_writes_keep_their_order_across_a_storage_outage() {
-    assert_no_faulty_write(&BUSY_PROGRAMS, |cluster, owner| {
-        let storage_nodes = &cluster.find_nodes(Role::Storage)[..2];
-        storage_nodes.iter().for_each(|&index| cluster.pause(index));
-        wait_until("the owner has closed its connections", DEFAULT_TIMEOUT, || {
-            cluster.read_log(owner).contains("no slot has a lease")
-        });
-        std::thread::sleep(Duration::from_secs(2));
-        storage_nodes.iter().for_each(|&index| cluster.resume(index));
-    });
+    assert_no_faulty_write(&BUSY_PROGRAMS, pause_storage_quorum);
 }
 
 #[test]
 fn first_writes_of_a_client_that_was_idle_in_a_crash_keep_their_order() {
     let programs = ["ioredis5", "ioredis6", "glide"].map(|library| (library, "idle"));
-    assert_no_faulty_write(&programs, kill_and_outwait_window);
+    assert_no_faulty_write(&programs, kill_and_wait);
 }
 
 #[test]
 fn transaction_fails_if_its_watch_was_on_a_crashed_owner() {
     let programs = ["ioredis5", "ioredis6"].map(|library| (library, "watch"));
-    for get_count in run_across_fault(&programs, kill_and_outwait_window) {
+    for get_count in run_across_fault(&programs, kill_and_wait) {
         // The acknowledged write precedes the WATCH.
         assert_eq!(["acknowledged", "errors"].map(&get_count), [1, 1]);
     }
+}
+
+/// Its connections were closed, so the new ones look like those of a new client.
+#[test]
+fn first_writes_of_a_client_that_was_idle_in_a_storage_outage_keep_their_order() {
+    expect_reordered_writes("idle", |cluster, owner| {
+        pause_storage_quorum(cluster, owner);
+        wait_for_window_end(cluster);
+    });
+}
+
+/// It repeats the requests that it has sent to the silent node 2 s after it has reloaded its map.
+#[test]
+fn concurrent_writes_keep_their_order_while_their_former_owner_is_silent() {
+    expect_reordered_writes("reading-busy", |cluster, owner| {
+        cluster.pause(owner);
+        std::thread::sleep(Duration::from_secs(8));
+        cluster.kill(owner);
+    });
 }
