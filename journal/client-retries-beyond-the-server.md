@@ -7,6 +7,7 @@ new owner got about half of a batch directly, and the rest after another node's 
 first, which is the same input as from a client that sent only the second. It must execute that, so no server can keep the order.
 ioredis retries at random even with a current map. Version 6 divides a pipeline on any MOVED, which a healthy node must send until
 it learns of the crash. `redirect-to-failed-node.md` lowered that from 12 to 5 of 32 pipelines.
+The conclusion was wrong: the owner can refuse such writes, as `retry-window.md` describes.
 
 **A gap of over 50 ms.** A delayed segment has the same bytes and timing as a new request from a client that has read the error and given up.
 Refusing until the refused command returns would starve that client. Closing the connection fails other slots' callers, and ioredis

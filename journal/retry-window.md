@@ -1,0 +1,54 @@
+# The owner refuses retried writes after a recovery
+
+## Problem
+
+After a crash, ioredis and GLIDE send each command to a random node, and follow its MOVED. The new owner gets them in any order, and gets a transaction without its WATCH.
+ioredis and redis-py also re-send writes that had no reply. Every client reported success. `client-retries-beyond-the-server.md` concluded that the owner must execute such
+a write. That was wrong: it may answer `UNKNOWNOUTCOME`, which none of them retries, and P5 permits errors for 10 s.
+
+## Decision
+
+`RetryWindow` in `tercet-pipeline` decides, from the profile's `failover_retry` and two times for each slot.
+
+- **A takeover** is a claim of a slot that another process has served and not released. It counts from the start of service, and again from the advertisement, because
+  clients scatter until then. A handoff clears it, so a planned move causes no error.
+- **A storage outage** begins when the node refuses one of these libraries or closes its connections, and ends with the first admitted write or lease check. A stall that
+  requests merely wait for causes no error: with two storage nodes paused for 0.6 s, ioredis and redis-py had none.
+- A connection that predates a takeover gets its own window from its first write. redis-py does not, since an idle one has nothing to repeat.
+- A request's arrival decides, not its execution, because it can wait in the node for longer than the window.
+- A transaction whose WATCH is on the same connection is exempt. Its first attempt would have ended that watch.
+
+## Measurements
+
+Model-run, on `tercet dev` with development builds, at a load average of 20 to 75 on 32 cores. `docs/performance.md` has the busy clients in a crash.
+
+| Fault and clients | Without the window | With it |
+|---|---|---|
+| Crash; idle ioredis 5, ioredis 6 and GLIDE, then one burst; 6 runs | 144 of 144 reordered | 0; every burst fails as a whole |
+| Crash between WATCH and EXEC; ioredis 5 and 6; 6 runs | 96 of 96 executed | 0 |
+| Crash while writes are in the replicas' sockets; ioredis and redis-py; 1 run | 32 of 32 repeated a write | 0 |
+| Storage outage of 3 s; busy ioredis 5 and 6 | 16 of 16 reordered | 0 of 80 |
+| The same; idle ioredis, then one burst | 16 of 16 reordered | **16 of 16** |
+| Owner paused for 6 s; busy ioredis, writes only; 1 run | 2 of 16 reordered | 0 |
+| Silent owner; busy ioredis 6 that also reads from the other nodes; 1 run | 8 of 8 reordered | **8 of 8** |
+| Crash; BullMQ with default settings, about 80 jobs a second; 3 runs | No `add` failed; 0, 0 and 1 jobs ran twice; gap 0.37 s | 76 to 90 `add` calls failed; 2 jobs stalled for about 60 s, and 1 or 2 ran twice; gap 1.4 s |
+
+No acknowledged write or job was lost in any run. In `clients_recover_from_killed_owner`, the gap of Redlock and rate-limiter-flexible rose from 0.4 and 0.6 s to 1.3 and 1.4 s.
+Those of node-redis, connect-redis, redis-rs and fred stayed the same.
+
+BullMQ loses most. It retries only connection errors, and its scripts were already guarded by tokens. It uses the application's own ioredis client, so its connections have no name of their own.
+
+## What failed
+
+- **Forwarding bypassed the window.** A busy ioredis connection to a random node looks like a pipeline for several slots, which is forwarded. Other nodes now redirect during a takeover's
+  window. That was not enough: only the owner knows of a storage outage, and 2 of 16 clients still reordered. A forwarded request now carries its library's duration.
+- From an earlier prototype: with the refusal on every node, GLIDE kept its old map, and 20 of 24 clients still reordered. redis-py re-sends after about 1.5 s, so it needs 2.5 s.
+
+## Not covered, and not tried
+
+- **A silent owner.** ioredis destroys the connection 2 s after it has dropped the node from its map (`disconnectTimeout`), and repeats its writes then. A window of about 4 s should cover that, but only
+  if the new owner can tell a silent node from a crashed one, for example by connecting to its client port. Otherwise every crash would cost 4 s. redis-py repeats after its 5 s timeout.
+- **A connection that is opened later** cannot be told from that of a new client.
+- **A late window is an error beyond the 10 s of P5.** The owner could instead hold a late first write briefly, and execute it if no other arrives. A lone write cannot be reordered.
+  Several reads of the slot on the same connection would also show that the client has the new map.
+- Jedis, Predis and Lettuce also re-send after a closed connection, but in order. They get no window, so they keep both their recovery time and their duplicates.
