@@ -13,6 +13,7 @@ use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::server::danger::ClientCertVerifier;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+use x509_parser::error::X509Error;
 
 use crate::clock::read_wall_clock_ms;
 use crate::credentials::name_file_in_error;
@@ -102,7 +103,7 @@ impl TlsFiles {
             }
             let is_expired = current.lock().validity.expiry_time_ms < read_wall_clock_ms();
             if is_expired && !was_expired {
-                tracing::error!(%path, "the certificate has expired, so new connections fail");
+                tracing::error!(%path, "a certificate has expired, so new connections can fail");
             }
             was_expired = is_expired;
             drop(current);
@@ -114,11 +115,13 @@ impl TlsFiles {
     fn load_replacement(&self) -> io::Result<TlsSettings> {
         let settings = self.load_settings()?;
         name_file_in_error(&self.certificate_path, || {
-            let now_ms = read_wall_clock_ms();
-            if now_ms < settings.validity.start_time_ms {
+            // Most clients ignore an expired certificate that follows the first.
+            let (now_ms, validity) =
+                (read_wall_clock_ms(), parse_validity(&settings.certificates[..1])?);
+            if now_ms < validity.start_time_ms {
                 return Err("the certificate is not valid yet".into());
             }
-            if now_ms > settings.validity.expiry_time_ms {
+            if now_ms > validity.expiry_time_ms {
                 return Err("the certificate has expired".into());
             }
             if self.is_mutual {
@@ -143,18 +146,8 @@ impl TlsFiles {
             None => WebPkiClientVerifier::no_client_auth(),
         };
         let certificates = load_certificates(&self.certificate_path)?;
-        let validity = name_file_in_error(&self.certificate_path, || {
-            let mut chain = Validity { start_time_ms: 0, expiry_time_ms: u64::MAX };
-            for certificate in &certificates {
-                let validity =
-                    x509_parser::parse_x509_certificate(certificate)?.1.validity().clone();
-                let [start_time_ms, expiry_time_ms] = [validity.not_before, validity.not_after]
-                    .map(|time| u64::try_from(time.timestamp()).unwrap_or(0) * 1000);
-                chain.start_time_ms = chain.start_time_ms.max(start_time_ms);
-                chain.expiry_time_ms = chain.expiry_time_ms.min(expiry_time_ms);
-            }
-            Ok(chain)
-        })?;
+        let validity =
+            name_file_in_error(&self.certificate_path, || Ok(parse_validity(&certificates)?))?;
         name_file_in_error(&self.key_path, || {
             let key = PrivateKeyDer::from_pem_slice(&read_pem_file(&self.key_path)?)?;
             let server_config = ServerConfig::builder_with_provider(provider.clone())
@@ -173,6 +166,18 @@ impl TlsFiles {
             Ok(TlsSettings { acceptor, connector, validity, certificates, verifier })
         })
     }
+}
+
+fn parse_validity(certificates: &[CertificateDer]) -> Result<Validity, X509Error> {
+    let mut chain = Validity { start_time_ms: 0, expiry_time_ms: u64::MAX };
+    for certificate in certificates {
+        let validity = x509_parser::parse_x509_certificate(certificate)?.1.validity().clone();
+        let [start_time_ms, expiry_time_ms] = [validity.not_before, validity.not_after]
+            .map(|time| u64::try_from(time.timestamp()).unwrap_or(0) * 1000);
+        chain.start_time_ms = chain.start_time_ms.max(start_time_ms);
+        chain.expiry_time_ms = chain.expiry_time_ms.min(expiry_time_ms);
+    }
+    Ok(chain)
 }
 
 /// Puts each section on a new line. The parser skips one that follows a byte order mark, or that was

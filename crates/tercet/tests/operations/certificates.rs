@@ -81,6 +81,17 @@ fn client_certificate_is_replaced_only_by_a_usable_one() {
     assert_refused("node.pem: the certificate has expired");
     write_certificate(&directory, now + 91 * DAY);
     assert_refused("node.pem: the certificate is not valid yet");
+
+    // Authorities have left expired certificates in their chains, which most clients ignore.
+    let path = directory.join("node.pem");
+    write_certificate(&directory, now - DAY);
+    let expired_text = fs::read_to_string(&path).unwrap();
+    let staging = tempfile::tempdir().unwrap();
+    let last = write_certificate(staging.path(), now + 85 * DAY);
+    fs::write(&path, fs::read_to_string(staging.path().join("node.pem")).unwrap() + &expired_text)
+        .unwrap();
+    fs::copy(staging.path().join("node-key.pem"), directory.join("node-key.pem")).unwrap();
+    wait_until("the chain is served", DEFAULT_TIMEOUT, || is_certificate_served(&cluster, &last));
 }
 
 #[test]
