@@ -3,22 +3,29 @@
 //! Libraries repeat refused requests by themselves, each by its own rules. A [`ClientProfile`] states
 //! those rules, so that no reply makes a library repeat an executed write or reorder its requests.
 //!
-//! Nothing here performs I/O or reads a clock.
+//! Nothing here performs I/O or reads a clock. A driver keeps a [`PipelineState`] for a connection's
+//! requests, and a [`PendingReplies`] and a [`PipelineEnd`] for its output. It answers their questions
+//! as a [`Host`]. `tests/simulation` is such a driver.
 
 #![forbid(unsafe_code)]
 
-mod backlog;
-mod executed_writes;
-mod move_reports;
-mod policy;
+mod host;
+mod order;
 mod profile;
 mod refusal;
+mod reload;
 mod retry_window;
+mod route;
+mod state;
+mod wait;
 
-pub use self::backlog::{BACKLOG_DURATION, Backlog};
-pub use self::executed_writes::ExecutedWrites;
-pub use self::move_reports::{MIN_REPORT_INTERVAL, ReportedSlots, SentReports};
-pub use self::policy::Policy;
+pub use self::host::{ConnectionState, Host};
+pub use self::order::*;
 pub use self::profile::*;
-pub use self::refusal::{RefusalContext, make_partial_pipeline_error};
-pub use self::retry_window::{FailoverRetry, RetryWindow, SlotRecovery, make_retry_window_error};
+pub(crate) use self::refusal::RefusalContext;
+pub use self::refusal::make_unserved_error;
+pub use self::reload::{RedirectLoop, WatchHistory};
+pub use self::retry_window::{FailoverRetry, SlotRecovery, make_retry_window_error};
+pub use self::route::*;
+pub use self::state::{Outcome, PipelineState, defers_refusal};
+pub use self::wait::*;

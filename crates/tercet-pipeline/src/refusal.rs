@@ -4,12 +4,13 @@
 //! sends again was not executed.
 
 use tercet_commands::CommandError;
+use tercet_log::{Slot, Time};
 
-use crate::ClientProfile;
+use crate::{ClientProfile, Host, PipelineState};
 
 /// What the choice of an error depends on, besides its cause and the library.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct RefusalContext {
+pub(crate) struct RefusalContext {
     /// The library would repeat an executed write together with the request.
     pub follows_write: bool,
     /// The request is a part of a transaction, which has one slot and one outcome.
@@ -20,7 +21,7 @@ pub struct RefusalContext {
     pub needs_ask: bool,
 }
 
-pub fn make_partial_pipeline_error() -> CommandError {
+fn make_partial_pipeline_error() -> CommandError {
     let message = "The command was not executed, because its slot has moved or is unavailable. \
         Earlier writes of its connection were executed";
     message.into()
@@ -28,7 +29,11 @@ pub fn make_partial_pipeline_error() -> CommandError {
 
 impl ClientProfile {
     /// The reply to a request that `cause` has refused.
-    pub fn choose_error(&self, cause: &CommandError, context: RefusalContext) -> CommandError {
+    pub(crate) fn choose_error(
+        &self,
+        cause: &CommandError,
+        context: RefusalContext,
+    ) -> CommandError {
         let is_redirect = matches!(cause, CommandError::Moved { .. });
         // A library may repeat a pipeline only if all its errors have the same text.
         let make_uniform_error =
@@ -57,9 +62,87 @@ impl ClientProfile {
     }
 
     /// Whether `cause` can make the library repeat the later requests of its pipeline, for all slots.
-    pub fn repeats_later_requests(&self, cause: &CommandError) -> bool {
+    pub(crate) fn repeats_later_requests(&self, cause: &CommandError) -> bool {
         use CommandError::{ClusterDown, NotResident, TryAgain};
         self.repeats_pipeline_after_first_error
             && matches!(cause, NotResident | TryAgain(_) | ClusterDown { .. })
+    }
+}
+
+/// Why a slot has not admitted a request in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Unavailability {
+    /// No node is known to serve it.
+    NoOwner,
+    /// The same, long after this node has served it.
+    Lost,
+    NoQuorum,
+    Locked,
+}
+
+impl Unavailability {
+    /// The error that refuses the request, and the rest of its pipeline.
+    pub fn choose_cause(self, host: &impl Host, slot: Slot) -> CommandError {
+        let profile = host.get_profile();
+        let needs_redirect =
+            self == Self::Lost || (self == Self::NoQuorum && profile.stays_after_cluster_down);
+        let redirect = needs_redirect.then(|| host.find_fallback_redirect(slot)).flatten();
+        redirect.unwrap_or_else(|| match self {
+            Self::NoQuorum => CommandError::ClusterDown { slot },
+            Self::NoOwner | Self::Lost if profile.scatters_retries => {
+                CommandError::ClusterDown { slot }
+            }
+            Self::NoOwner | Self::Lost | Self::Locked => make_unserved_error(slot),
+        })
+    }
+}
+
+pub fn make_unserved_error(slot: Slot) -> CommandError {
+    CommandError::TryAgain(format!("Slot {slot} is changing owner").into())
+}
+
+impl PipelineState {
+    /// Whether the client could repeat a write together with the current request. For a tunnel, the
+    /// sender decides that.
+    #[inline]
+    pub fn follows_write(&self, profile: &ClientProfile) -> bool {
+        self.executed_writes.may_be_repeated(profile) && self.get_hop_count() == 0
+    }
+
+    /// Whether a retryable error for the current request could make the client repeat a write.
+    pub(crate) fn would_repeat_write(&self, host: &impl Host, is_redirect: bool) -> bool {
+        let profile = host.get_profile();
+        profile.repeats_executed_writes(is_redirect) && self.follows_write(profile)
+    }
+
+    /// The reply to the current request, which `cause` has kept from executing. `None` closes the
+    /// connection instead, which needs `is_last_reply`: no later request has started.
+    #[cold]
+    pub fn choose_reply(
+        &mut self,
+        host: &impl Host,
+        cause: &CommandError,
+        is_transaction: bool,
+        is_last_reply: bool,
+        now: Time,
+    ) -> Option<CommandError> {
+        let (profile, is_redirect) =
+            (host.get_profile(), matches!(cause, CommandError::Moved { .. }));
+        let context = RefusalContext {
+            follows_write: self.follows_write(profile),
+            is_transaction,
+            is_target_down: host.is_target_down(cause),
+            needs_ask: matches!(*cause, CommandError::Moved { slot, .. } if self.needs_ask_redirect(host, slot, now)),
+        };
+        let may_close = is_last_reply && host.get_connection_state().is_replaceable();
+        let must_close = cause.is_retryable()
+            && self.would_repeat_write(host, is_redirect)
+            && self.executed_writes.handle_refusal(profile, may_close);
+        (!must_close).then(|| profile.choose_error(cause, context))
+    }
+
+    /// Whether the client may still be writing a pipeline, which it would repeat after a reset.
+    pub fn must_avoid_reset(&self) -> bool {
+        self.executed_writes.has_closed_connection()
     }
 }

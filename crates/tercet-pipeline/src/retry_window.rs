@@ -11,6 +11,8 @@ use std::time::Duration;
 use tercet_commands::CommandError;
 use tercet_log::{Slot, Time};
 
+use crate::{ClientProfile, Host, PipelineState};
+
 /// How a library repeats the writes that had no reply or a retryable error when their slot failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FailoverRetry {
@@ -43,7 +45,7 @@ pub struct SlotRecovery {
 
 /// The state of one connection.
 #[derive(Clone, Copy, Debug)]
-pub struct RetryWindow {
+pub(crate) struct RetryWindow {
     /// The client's map has the takeovers up to this time, once `deadline` has passed.
     known_until: Time,
     /// Until `deadline`, writes are refused for the slots that were taken over after this time.
@@ -94,7 +96,37 @@ impl RetryWindow {
     }
 }
 
-/// The reply to a write for which [`RetryWindow::refuses_write`] is true.
+impl PipelineState {
+    #[inline]
+    pub fn get_failover_retry(&self, profile: &ClientProfile) -> FailoverRetry {
+        match self.forwarded_retry_window {
+            Duration::ZERO => profile.failover_retry,
+            // The forwarding node has the client's connection, and applies the rest.
+            duration => FailoverRetry::Within(duration),
+        }
+    }
+
+    /// Whether a write for `slot` may be a retry, and so must be neither executed nor forwarded. The
+    /// caller may hold the slot's lock.
+    pub fn is_in_retry_window(
+        &self,
+        host: &impl Host,
+        slot: Slot,
+        arrival: Time,
+        now: Time,
+    ) -> bool {
+        let retry = self.get_failover_retry(host.get_profile());
+        retry != FailoverRetry::Unguarded && {
+            let mut window = self.retry_window.get();
+            let is_refused =
+                window.refuses_write(retry, host.get_recovery(slot, now), arrival, now);
+            self.retry_window.set(window);
+            is_refused
+        }
+    }
+}
+
+/// The reply to a write for which [`PipelineState::is_in_retry_window`] is true.
 pub fn make_retry_window_error(slot: Slot) -> CommandError {
     let message = format!(
         "Slot {slot} has just recovered from a failure. This write was not executed, but the client \

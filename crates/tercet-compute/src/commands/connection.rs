@@ -145,7 +145,7 @@ impl ServerContext<'_> {
         {
             return 0;
         }
-        if std::mem::take(&mut self.session.has_unknown_outcome) { 0 } else { QUORUM_SIZE as i64 }
+        if self.session.pipeline.take_unknown_outcome() { 0 } else { QUORUM_SIZE as i64 }
     }
 
     pub(super) fn execute_wait(&mut self, operands: &[&[u8]]) -> CommandResult {

@@ -165,7 +165,10 @@ impl ServerContext<'_> {
             _ => self.session.record_operation_error(&error),
         }
         if self.origin != Origin::Script {
-            error = self.session.choose_error(&error);
+            error = self
+                .session
+                .choose_reply(&error, false)
+                .expect("only the last reply can be omitted");
         }
         error.write_to(&mut self.reply);
     }

@@ -123,7 +123,6 @@ impl ServerContext<'_> {
             Ok(()) => self.aggregate_replies(offset, results.reply_ranges, aggregation),
             // The client must not retry by itself (I7).
             Err(error) if results.has_written => {
-                self.session.has_unknown_outcome = true;
                 let message =
                     format!("The write may take effect in only some of its slots: {error}");
                 Err(CommandError::UnknownOutcome(message.into()))

@@ -9,11 +9,12 @@ use std::time::{Duration, Instant};
 use tercet_commands::{
     BlockRequest, CommandError, CommandResult, CommandSpec, MAX_INLINE_COST, Outcome,
 };
+use tercet_pipeline::{SlotScope, WaitReason};
 
 use super::{Origin, ServerContext, make_coded_error};
 use crate::client_memory::UNCHARGED_BYTES;
 use crate::execution::make_unserved_error;
-use crate::session::{SessionState, SlotScope};
+use crate::session::SessionState;
 use crate::slot_store::SlotStore;
 
 /// A reply that repeats nothing is at most this many times the size of its keys in memory.
@@ -229,8 +230,8 @@ impl SessionState {
             if std::mem::replace(&mut reclaimed_count, new_count) == new_count {
                 return Err(make_memory_error());
             }
-            self.check_connected_after_delay()?;
+            self.finish_wait(WaitReason::Memory)?;
         }
-        self.check_connected_after_delay()
+        self.finish_wait(WaitReason::Memory)
     }
 }

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use tercet_commands::{CommandResult, EXEC_CONDITIONS, find_command, make_abort_error};
+use tercet_pipeline::SlotScope;
 
 use super::{Origin, QueuedTransaction, ServerContext};
 use crate::owned_command::{OwnedCommand, SharedInput};
-use crate::session::SlotScope;
 
 impl QueuedTransaction {
     /// Call for each dispatch of EXEC, which can be repeated after a wait.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use rustix::io::ioctl_fionread;
 use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, ServerCommand};
 use tercet_pipeline::UnconfirmedError;
+use tercet_pipeline::WaitReason;
 
 use super::make_coded_error;
 use crate::map_reload::find_fallback_redirect;
@@ -120,7 +121,7 @@ impl SessionState {
         // As without a wait, CLIENT LIST counts the running request in `qbuf`.
         self.client.activity.input_bytes.set(input_bytes);
         self.refresh_metadata();
-        self.check_connected_after_delay().map_err(|_| make_unconfirmed_error("ERR"))
+        self.finish_wait(WaitReason::Metadata).map_err(|_| make_unconfirmed_error("ERR"))
     }
 
     async fn confirm_metadata(&self) -> bool {
@@ -139,7 +140,8 @@ impl SessionState {
                 let error =
                     self.find_retryable_error(retry).await.ok_or(make_unconfirmed_error("ERR"))?;
                 // If the command may write, this refuses the rest of its pipeline.
-                self.record_operation_error(&CommandError::TryAgain(error.to_string().into()));
+                let refusal = CommandError::TryAgain(error.to_string().into());
+                self.refuse_scope(self.operation_scope, &refusal);
                 return Err(error);
             }
             tokio::time::sleep(RETRY_INTERVAL).await;

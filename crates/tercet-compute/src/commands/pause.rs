@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tercet_commands::{CommandResult, Handler, ServerCommand};
+use tercet_pipeline::WaitReason;
 use tercet_scripting::{Invocation, ScriptFlags};
 
 use crate::clients::BlockState;
@@ -26,7 +27,7 @@ impl SessionState {
         while self.node.pause.is_active(read_time(), may_write) {
             self.client.block_state.store(BlockState::Paused);
             tokio::time::sleep(CHECK_INTERVAL).await;
-            self.check_connected()?;
+            self.finish_wait(WaitReason::ClientPause)?;
         }
         Ok(())
     }

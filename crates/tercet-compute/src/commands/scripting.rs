@@ -12,6 +12,7 @@ use corosensei::stack::DefaultStack;
 use tercet_commands::{
     CommandError, CommandFlags, CommandResult, CommandSpec, Handler, ServerCommand,
 };
+use tercet_pipeline::WaitReason;
 use tercet_resp::ReplyWriter;
 use tercet_scripting::{
     DEFAULT_MEMORY_LIMIT_BYTES, Interpreter, Invocation, MAX_INLINE_SOURCE_BYTES,
@@ -125,7 +126,7 @@ impl ServerContext<'_> {
         self.execution.prepare_suspension();
         let permit = permits.acquire().await.expect("the semaphore is never closed");
         self.session
-            .check_connected_after_delay()
+            .finish_wait(WaitReason::Memory)
             .inspect_err(|_| self.abort_enclosing_execution())?;
         Ok(permit)
     }

@@ -5,10 +5,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use quanta::Instant;
-use tercet_commands::{
-    CommandError, CommandFlags, CommandResult, CommandSpec, Handler, ServerCommand,
-};
+use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec, Handler};
 use tercet_log::Slot;
+use tercet_pipeline::{SlotScope, WaitReason};
 
 use super::script_host::HANDOFF_TIME_LIMIT;
 use super::side_effects::is_irreversible;
@@ -18,7 +17,7 @@ use crate::execution::Execution;
 use crate::execution::make_unserved_error;
 use crate::owned_command::OwnedCommand;
 use crate::replication::read_clocks;
-use crate::session::{SessionState, SlotScope};
+use crate::session::{SessionState, find_command_scope};
 use crate::slot_store::SlotStore;
 use crate::slots::{Access, Slots, WatchFlag};
 use crate::worker::TimeSlice;
@@ -114,8 +113,7 @@ pub(crate) fn queue_command(state: &mut SessionState, command: OwnedCommand) -> 
     }
     if let Some(slot) = command.slot
         && !state.node.slots.is_served(slot)
-        && !state.may_forward_transaction(slot)
-        && !state.defers_refusal(command.spec, slot)
+        && !state.may_queue_moved_command(command.spec, slot)
         && let Some(redirect) = state.node.find_redirect(slot)
     {
         return Err(state.refuse_slot(slot, redirect));
@@ -131,26 +129,12 @@ pub(crate) fn queue_command(state: &mut SessionState, command: OwnedCommand) -> 
         return Err(format!("transaction exceeds --max-request-buffer of {limit} bytes").into());
     }
     transaction.access = transaction.access.max(Access::from_command(command.spec));
-    transaction.scope = transaction.scope.max(SlotScope::from_command(command.spec, command.slot));
+    transaction.scope = transaction.scope.max(find_command_scope(command.spec, command.slot));
     transaction.max_argument_count = transaction.max_argument_count.max(command.count_arguments());
     transaction.commands.push(command);
     state.client.activity.transaction_length.add(1);
     state.client.activity.transaction_bytes.set(transaction.size_bytes);
     Ok(())
-}
-
-impl SessionState {
-    /// Whether a command for `slot` is queued although the slot refuses requests. EXEC then replies
-    /// null: a client that repeats a refused transaction by itself does not repeat its WATCH.
-    /// Without one, go-redis gets the refusal for EXEC, since it would repeat only the refused commands.
-    pub fn defers_refusal(&self, spec: &CommandSpec, slot: Slot) -> bool {
-        self.transaction.is_some()
-            && !matches!(spec.handler, Handler::Server(ServerCommand::Watch))
-            && match &self.watches {
-                Some(watches) => watches.contains_slot(slot),
-                None => self.client.get_profile().repeats_queued_commands_singly,
-            }
-    }
 }
 
 impl ServerContext<'_> {
@@ -328,7 +312,7 @@ impl ServerContext<'_> {
                 // No lease that a pause has preserved lasts until now.
                 self.session.arrival = read_clocks();
             }
-            self.session.check_connected_after_delay()?;
+            self.session.finish_wait(WaitReason::Metadata)?;
         }
         if transaction.access == Access::Insert {
             self.session.check_memory().map_err(|error| make_abort_error(&error))?;
@@ -368,7 +352,7 @@ impl ServerContext<'_> {
             }
             self.execution.finish()?;
             tokio::time::sleep(Duration::from_millis(rand::random_range(0..=attempt))).await;
-            self.session.check_connected_after_delay()?;
+            self.session.finish_wait(WaitReason::SlotLock)?;
         }
         Ok(false)
     }

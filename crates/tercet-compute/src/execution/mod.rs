@@ -16,6 +16,7 @@ use tercet_data::effect::{Modification, decode_modified_keys};
 use tercet_log::lease_holder::ClockOffset;
 use tercet_log::writer::COMMIT_TIMEOUT;
 use tercet_log::{Record, RecordKind, Slot};
+pub(crate) use tercet_pipeline::make_unserved_error;
 use tercet_resp::ReplyWriter;
 
 pub(crate) use self::residency::{MissingKeys, prefetch_requests};
@@ -61,10 +62,6 @@ impl CommitDependency {
         };
         CommandError::UnknownOutcome(message.into())
     }
-}
-
-pub(crate) fn make_unserved_error(slot: Slot) -> CommandError {
-    CommandError::TryAgain(format!("Slot {slot} is changing owner").into())
 }
 
 /// What a script or transaction has done outside its slot.

@@ -24,13 +24,12 @@ use serde::{Deserialize, Serialize};
 use tercet_cluster::ComputeNode;
 use tercet_log::Incarnation;
 use tercet_net::{Connection, Network, Service};
+use tercet_pipeline::MAX_HOP_COUNT;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 pub(crate) use self::continuity::Continuity;
 
-/// A slot can move again while its commands are in a tunnel.
-pub(crate) const MAX_HOP_COUNT: u8 = 3;
 /// Limits the idle tunnels, and those in use for each hop. Together they take half of the file
 /// descriptors that clients cannot.
 const MAX_TUNNEL_COUNT: usize = 64;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tercet_log::Time;
 use tercet_net::{Connection, Listener, Service};
+use tercet_pipeline::PARK_TIMEOUT;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
@@ -21,7 +22,7 @@ use crate::node::Node;
 use crate::replica_endpoint::EndpointRole;
 use crate::replication::read_time;
 use crate::script_sharing::receive_script;
-use crate::session::{PARK_TIMEOUT, Session};
+use crate::session::Session;
 use crate::worker::Worker;
 
 /// Accepts the connections of the bus port, and spreads tunnels over the event loops.

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 
+use tercet_pipeline::WaitReason;
 use tercet_resp::{Limits, ProtocolError};
 use tokio::sync::Notify;
 
@@ -50,7 +51,7 @@ impl Session {
             return Ok(0);
         };
         if self.has_unfinished_requests() {
-            self.batch_end = BatchEnd::CommitsPending;
+            self.batch_end = BatchEnd::Waiting(WaitReason::EarlierRequests);
             return Ok(0);
         }
         if length == input.len() {

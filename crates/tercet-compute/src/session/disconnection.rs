@@ -13,9 +13,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tercet_commands::{CommandResult, CommandSpec, Handler, ServerCommand};
 use tercet_log::{Slot, Time};
+use tercet_pipeline::{PARK_TIMEOUT, WaitReason};
 use tercet_resp::{Protocol, RequestParser};
 
-use super::parking::{PARK_TIMEOUT, abandon_requests, make_disconnection_error};
+use super::parking::{abandon_requests, make_disconnection_error};
 use super::{BatchEnd, Session, SessionState};
 use crate::node::Node;
 use crate::owned_command::OwnedCommand;
@@ -148,7 +149,9 @@ impl Session {
     #[inline]
     pub(super) fn update_wait_start(&mut self, has_dispatched: bool, now: Time) {
         let is_waiting = match self.batch_end {
-            BatchEnd::CommitsPending | BatchEnd::HandoffPending | BatchEnd::FetchPending => true,
+            BatchEnd::Waiting(
+                WaitReason::EarlierRequests | WaitReason::Owner | WaitReason::Fetch,
+            ) => true,
             _ if self.operation.is_some() => true,
             BatchEnd::Interrupted => {
                 self.replies.has_pending_commits()
@@ -180,7 +183,7 @@ impl Session {
     /// replies for requests that it did not execute, without which other owners' replies are lost.
     pub fn try_refuse_discarded_requests(&mut self) -> bool {
         if !self.client.has_hung_up()
-            || self.state.as_ref().is_none_or(|state| state.forwarding.has_lost_replies)
+            || self.state.as_ref().is_none_or(|state| state.has_lost_replies)
         {
             return false;
         }
@@ -196,7 +199,7 @@ impl Session {
     /// Call before each batch.
     #[inline]
     pub(super) fn discard_abandoned_requests(&self) {
-        if self.batch_end == BatchEnd::HandoffPending || self.has_waited_long() {
+        if self.batch_end == BatchEnd::Waiting(WaitReason::Owner) || self.has_waited_long() {
             if let Some(state) = &self.state {
                 state.last_wait_time.set(read_time());
             }

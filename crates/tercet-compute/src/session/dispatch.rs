@@ -10,12 +10,12 @@ use tercet_commands::{
     resolve_command,
 };
 use tercet_log::Slot;
+use tercet_pipeline::{Outcome, Route, WaitReason};
 use tercet_resp::Protocol;
 
-use super::forward::Route;
-use super::parking::is_leaving;
+use super::host::is_leaving;
 use super::replies::ReplyQueue;
-use super::{SessionState, SlotScope};
+use super::{SessionState, find_command_scope};
 use crate::clients::Origin;
 use crate::commands::{make_abort_error, queue_command};
 use crate::map_reload::check_map_request;
@@ -27,10 +27,8 @@ use crate::slots::LockedSlot;
 
 pub(super) enum Dispatch {
     Completed,
-    /// Dispatch the request again once the connection has no uncommitted write.
-    CommitsPending,
-    /// Dispatch the request again shortly, when its slot may have a new owner.
-    HandoffPending,
+    /// Dispatch the request again after this wait.
+    Wait(WaitReason),
     /// Dispatch the request again once this has a response.
     FetchPending(Rc<KeyFetch>),
     /// The request's slot has moved, and it may be forwarded.
@@ -68,7 +66,7 @@ impl Batch {
         }
         state.refresh_metadata();
         state.has_pending_commits = replies.has_uncommitted_replies();
-        state.refusals.is_last_request_retried_here = false;
+        state.pipeline.start_request();
         let (spec, error) = match resolve_command(arguments) {
             Ok(spec) => match self.dispatch_command(state, replies, spec, arguments) {
                 Ok(dispatch) => return dispatch,
@@ -91,8 +89,9 @@ impl Batch {
         arguments: &[&[u8]],
     ) -> CommandResult<Dispatch> {
         use ServerCommand::*;
-        if matches!(spec.handler, Handler::Server(Info))
-            || state.client.activity.last_command.get() == 0
+        if (matches!(spec.handler, Handler::Server(Info))
+            || state.client.activity.last_command.get() == 0)
+            && state.pipeline.get_hop_count() == 0
         {
             let previous = state.client.find_last_command();
             state.client.update_identity(|identity| {
@@ -106,7 +105,7 @@ impl Batch {
             }
             _ => error,
         })?;
-        replies.late_refusals.follows_write = state.follows_write();
+        replies.order.start_request(state.pipeline.follows_write(state.client.get_profile()));
         match (spec.handler, slot) {
             (Handler::Server(Multi), _)
                 if state.transaction.is_none() && self.can_execute_inline(state, false) =>
@@ -125,14 +124,14 @@ impl Batch {
                 state.check_watch_connection(slot, arguments)?
             }
             (Handler::Server(Exec), _) if state.must_await_earlier_requests(spec) => {
-                return Ok(Dispatch::CommitsPending);
+                return Ok(Dispatch::Wait(WaitReason::EarlierRequests));
             }
             (Handler::Server(Exec | Discard | Multi | Watch | Quit | Reset), _) => {}
             // Clients follow a MOVED for a queued command, but many fail on one for EXEC.
             (_, Some(slot))
                 if state.transaction.is_some() && state.must_await_handoff(slot, self.arrival) =>
             {
-                return Ok(Dispatch::HandoffPending);
+                return Ok(Dispatch::Wait(WaitReason::Owner));
             }
             _ if state.transaction.is_some() => {
                 queue_command(
@@ -151,9 +150,11 @@ impl Batch {
                 }
             }
             // A subscriber must be able to read what the publisher wrote before publishing.
-            _ if state.must_await_earlier_requests(spec) => return Ok(Dispatch::CommitsPending),
+            _ if state.must_await_earlier_requests(spec) => {
+                return Ok(Dispatch::Wait(WaitReason::EarlierRequests));
+            }
             (Handler::Server(Publish | Spublish), _) => {
-                state.refusals.check_message()?;
+                state.pipeline.admit_message()?;
                 if self.try_publish(state, replies, spec, slot, arguments) {
                     return Ok(Dispatch::Completed);
                 }
@@ -163,9 +164,10 @@ impl Batch {
         self.retained_slot = None;
         match state.find_route(spec, slot, self.arrival) {
             Route::Local => slot.map_or(Ok(()), |slot| state.break_redirect_loop(slot))?,
-            Route::HandoffPending => return Ok(Dispatch::HandoffPending),
-            // An earlier reply may yet become a refusal, which must cover this command.
-            Route::Tunnel if replies.has_pending_commits() => return Ok(Dispatch::CommitsPending),
+            Route::HandoffPending => return Ok(Dispatch::Wait(WaitReason::Owner)),
+            Route::Tunnel if replies.has_pending_commits() => {
+                return Ok(Dispatch::Wait(WaitReason::EarlierRequests));
+            }
             Route::Tunnel => return Ok(Dispatch::Moved(spec)),
         }
         Ok(Dispatch::Operation(OwnedCommand::from_input(
@@ -205,23 +207,15 @@ impl Batch {
             }
             _ => spec.get_slot(arguments).or_else(|_| state.admit_cross_slot_command(spec))?,
         };
-        slot.inspect(|&slot| state.executed_writes.record_request(slot));
-        if let Some(slot) = slot
-            && state.refusals.is_active()
-            && !state.defers_refusal(spec, slot)
-        {
-            state.refusals.check_slot(slot)?;
-        }
-        if state.refusals.is_active() {
-            state.end_other_message_refusal(spec);
-        }
+        let (pipeline, host) = state.borrow_pipeline();
+        pipeline.admit_request(&host, spec, slot)?;
         if state.client.are_requests_abandoned.load(Relaxed) {
             state.check_abandoned_request(spec, slot)?;
         }
         if let Err(error) = check_node_state(state, spec, slot) {
             let queued_scope = state.transaction.as_ref().and_then(|transaction| transaction.scope);
-            if let Some(scope) = SlotScope::from_command(spec, slot).or(queued_scope) {
-                state.record_refusal(scope, &error);
+            if let Some(scope) = find_command_scope(spec, slot).or(queued_scope) {
+                state.refuse_scope(Some(scope), &error);
             }
             return Err(error);
         }
@@ -271,13 +265,13 @@ pub(super) fn reject_request(
         return state.client.request_close();
     }
     if spec.is_some_and(|spec| state.is_write_request(spec)) {
-        state.refusals.record_write_error(&error);
+        state.report_outcome((None, true), &Outcome::from_error(&error));
     }
     let is_command = |command| {
         spec.is_some_and(|spec| matches!(spec.handler, Handler::Server(other) if other == command))
     };
     // The client has had OK for a forwarded MULTI, so its commands must not execute singly (P4).
-    if is_command(ServerCommand::Multi) && state.forwarding.hop_count > 0 {
+    if is_command(ServerCommand::Multi) && state.pipeline.get_hop_count() > 0 {
         state.begin_transaction();
     }
     if is_command(ServerCommand::Exec) {

@@ -16,15 +16,16 @@ use tercet_cluster::{ComputeNode, Topology};
 use tercet_commands::CommandError;
 use tercet_log::{NodeId, Slot};
 use tercet_net::{Connection, Receiver};
-use tercet_pipeline::make_partial_pipeline_error;
+use tercet_pipeline::{Outcome, PARK_TIMEOUT, RETRY_INTERVAL};
 use tercet_resp::{Protocol, ReplyScanner, ReplyWriter};
 use tokio::time::{sleep, timeout};
 
+use super::SessionState;
 use super::operation::{Completion, Operation};
-use super::parking::{PARK_TIMEOUT, RETRY_INTERVAL, expects_redirects, make_disconnection_error};
-use super::{SessionState, SlotScope};
+use super::parking::{expects_redirects, make_disconnection_error};
+use crate::config::split_address;
 use crate::forwarding::{Request, SILENCE_TIMEOUT, Tunnel};
-use crate::replication::read_clocks;
+use crate::replication::{read_clocks, read_time};
 
 /// Replies of this size are sent before more are received.
 const MAX_HELD_BYTES: usize = 128 << 10;
@@ -115,12 +116,11 @@ impl ForwardedPipeline {
         let merge_replies = async {
             for command in &self.commands {
                 state.limit_held_replies(&mut replies).await;
-                state.executed_writes.record_request(command.slot);
                 let Some(input) = inputs.get_mut(&command.owner) else {
-                    let error = state.redirect_slot(command.slot);
-                    let writer = &mut ReplyWriter::new(&mut replies, state.protocol);
-                    state.write_rejection(None, &error, writer);
-                    state.record_forwarded_reply(command);
+                    let (offset, error) = (replies.len(), state.redirect_slot(command.slot));
+                    error.write_to(&mut ReplyWriter::new(&mut replies, state.protocol));
+                    state.inspect_reply(command, &mut replies, offset);
+                    state.worker.statistics.record_error(&replies[offset..]);
                     continue;
                 };
                 let input = input.as_mut().map_err(|kind| *kind)?;
@@ -128,14 +128,7 @@ impl ForwardedPipeline {
                 let offset =
                     state.await_peer(command.owner, &peers[&command.owner], receive).await?;
                 state.redirect_discarded_command(command.slot, &mut replies, offset);
-                state.inspect_reply(command, &replies[offset..]);
-                let reply = &replies[offset..];
-                if is_refusal(reply) && state.would_repeat_write(reply.starts_with(b"-MOVED ")) {
-                    state.record_withheld_error(false);
-                    replies.truncate(offset);
-                    make_partial_pipeline_error()
-                        .write_to(&mut ReplyWriter::new(&mut replies, state.protocol));
-                }
+                state.inspect_reply(command, &mut replies, offset);
                 state.decode_script_error(&mut replies, offset);
             }
             Ok(())
@@ -149,7 +142,7 @@ impl ForwardedPipeline {
         // is final, and a later command could overtake it (I8).
         if let Err(error) = result {
             tracing::debug!(%error, "closing a connection whose forwarded command has no reply");
-            state.forwarding.has_lost_replies = true;
+            state.has_lost_replies = true;
             client.request_close();
         } else if !client.has_hung_up() {
             tunnels
@@ -174,14 +167,22 @@ pub(super) fn is_refusal(reply: &[u8]) -> bool {
         .any(|prefix| reply.starts_with(prefix.as_bytes()))
 }
 
-/// The rest of the pipeline needs the same error, because clients retry each kind differently.
-fn parse_refusal(slot: Slot, reply: &[u8]) -> CommandError {
-    let text = String::from_utf8_lossy(reply);
-    match text.trim_end().split_once(' ') {
-        Some(("-TRYAGAIN", message)) => CommandError::TryAgain(message.to_owned().into()),
-        Some(("-BUSY", message)) => CommandError::Busy(message.to_owned().into()),
-        _ => CommandError::ClusterDown { slot },
-    }
+/// A tunnel carries only the text of a reply to a request for `slot`.
+fn parse_outcome(slot: Slot, reply: &[u8]) -> Outcome {
+    let Some(text) = reply.strip_prefix(b"-").map(String::from_utf8_lossy) else {
+        return Outcome::Completed;
+    };
+    Outcome::Refused(match text.trim_end().split_once(' ') {
+        Some(("UNKNOWNOUTCOME", _)) => return Outcome::Unknown,
+        Some(("MOVED", target)) => {
+            let (host, port) = split_address(target.rsplit(' ').next().unwrap_or_default());
+            CommandError::Moved { slot, host: host.into(), port }
+        }
+        Some(("TRYAGAIN", message)) => CommandError::TryAgain(message.to_owned().into()),
+        Some(("CLUSTERDOWN", _)) => CommandError::ClusterDown { slot },
+        Some(("BUSY", message)) => CommandError::Busy(message.to_owned().into()),
+        _ => return Outcome::Completed,
+    })
 }
 
 impl SessionState {
@@ -192,7 +193,7 @@ impl SessionState {
         peer: &ComputeNode,
         commands: Vec<u8>,
     ) -> io::Result<Option<Tunnel>> {
-        let open = self.node.tunnels.open(&self.node.network, peer, self.forwarding.hop_count);
+        let open = self.node.tunnels.open(&self.node.network, peer, self.pipeline.get_hop_count());
         let Ok(mut tunnel) = self.await_peer(id, peer, open).await else { return Ok(None) };
         // A client that has only half-closed gets a redirect for this and each later request.
         if self.poll_hangup() {
@@ -203,7 +204,7 @@ impl SessionState {
             user_name: self.user.name.clone(),
             user_creation_id: self.user.creation_id,
             is_resp3: self.protocol == Protocol::Resp3,
-            hop_count: self.forwarding.hop_count + 1,
+            hop_count: self.pipeline.get_hop_count() + 1,
             commands: commands.into(),
             retry_window_ms: self.get_failover_retry().get_duration().as_millis() as u32,
         };
@@ -300,8 +301,8 @@ impl SessionState {
     /// Replaces the last reply, at `offset`, if the owner has discarded a command that needs MOVED.
     fn redirect_discarded_command(&mut self, slot: Slot, replies: &mut Vec<u8>, offset: usize) {
         if self.client.has_hung_up()
-            && is_refusal(&replies[offset..])
-            && parse_refusal(slot, &replies[offset..]) == make_disconnection_error()
+            && parse_outcome(slot, &replies[offset..])
+                == Outcome::Refused(make_disconnection_error())
             && expects_redirects(self.node, &self.client)
         {
             replies.truncate(offset);
@@ -309,27 +310,23 @@ impl SessionState {
         }
     }
 
-    /// Applies what the owner's session has recorded with `reply` to the rest of this one.
-    fn inspect_reply(&mut self, command: &Command, reply: &[u8]) {
-        let slot = command.slot;
-        if command.is_write && !is_refusal(reply) {
-            self.executed_writes.record_write(slot);
-        }
+    /// Applies what the owner's session has recorded with the last reply, at `offset`, to the rest of this
+    /// one. That can replace the reply.
+    fn inspect_reply(&mut self, command: &Command, replies: &mut Vec<u8>, offset: usize) {
+        let (slot, reply) = (command.slot, &replies[offset..]);
         if let Some(source) = command.script.as_ref().filter(|_| !reply.starts_with(b"-")) {
             self.cache_forwarded_script(source);
-        } else if reply.starts_with(b"-UNKNOWNOUTCOME ") {
-            self.record_unknown_outcome();
-        } else if reply.starts_with(b"-MOVED ") {
-            self.redirect_slot(slot);
-        } else if is_refusal(reply) {
-            self.refuse_slot(slot, parse_refusal(slot, reply));
         }
-        self.record_forwarded_reply(command);
-    }
-
-    fn record_forwarded_reply(&mut self, command: &Command) {
-        if command.is_write {
-            self.refusals.record_write_reply(SlotScope::One(command.slot));
+        let outcome = parse_outcome(slot, reply);
+        if matches!(outcome, Outcome::Refused(CommandError::Moved { .. })) {
+            self.redirect_slot(slot);
+        }
+        let ((pipeline, host), request) = (self.borrow_pipeline(), (slot, command.is_write));
+        if let Some(error) =
+            pipeline.handle_forwarded_outcome(&host, request, &outcome, read_time())
+        {
+            replies.truncate(offset);
+            error.write_to(&mut ReplyWriter::new(replies, self.protocol));
         }
     }
 

@@ -32,12 +32,12 @@ impl SessionState {
     /// Call when a forwarded EVAL has succeeded.
     pub(super) fn cache_forwarded_script(&mut self, source: &[u8]) {
         self.node.scripts.cache.insert(compute_digest(source), source, Retention::Evaluated);
-        self.forwarding.last_eval_time = read_time();
+        self.last_eval_time = read_time();
     }
 
     /// Returns the EVAL that replaces the EVALSHA in `request`, if its owner may lack the script.
     pub(super) fn expand_digest(&self, request: &[u8]) -> Option<Vec<u8>> {
-        if read_time() > self.forwarding.last_eval_time + DISTRIBUTION_DURATION {
+        if read_time() > self.last_eval_time + DISTRIBUTION_DURATION {
             return None;
         }
         let mut parser = RequestParser::default();

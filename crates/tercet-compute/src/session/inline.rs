@@ -5,12 +5,13 @@ use std::time::Duration;
 use quanta::Instant;
 use tercet_commands::{CommandSpec, Outcome};
 use tercet_log::Slot;
+use tercet_pipeline::SlotScope;
 use tercet_prefetch::PrefetchQueue;
 
 use super::disconnection::may_overwrite;
 use super::dispatch::{Batch, Dispatch};
 use super::replies::ReplyQueue;
-use super::{Session, SessionState, SlotScope};
+use super::{Session, SessionState};
 use crate::clients::Origin;
 use crate::execution::prefetch_requests;
 use crate::long_names::is_long_name;
@@ -59,7 +60,7 @@ impl Batch {
         reply.write_count(node.bus.publish(scope, arguments[1], arguments[2]));
         let (encoded, duration) = (&reply.buffer[offset..], self.end_command());
         state.record_call(slot, (spec, arguments), encoded, duration, Origin::Client);
-        replies.record_side_effect();
+        replies.order.record_side_effect();
         replies.finish_reply(offset, None, state.finish_command());
         true
     }
@@ -124,11 +125,11 @@ impl Batch {
             None
         });
         if dependency.as_ref().is_some_and(|dependency| dependency.is_write) {
-            state.executed_writes.record_write(slot);
+            state.pipeline.record_write(slot);
         }
         // A read that waits for a commit can still be refused together with an earlier one.
         if dependency.as_ref().is_none_or(|dependency| dependency.is_write) {
-            replies.record_execution(SlotScope::One(slot));
+            replies.order.record_execution(SlotScope::One(slot));
         }
         replies.finish_reply(offset, dependency, state.finish_command());
         Some(Dispatch::Completed)

@@ -13,16 +13,14 @@ mod dispatch;
 mod forward;
 mod forwarded_pipeline;
 mod forwarded_scripts;
+mod host;
 mod inline;
-mod late_refusals;
-mod lost_watch;
+mod lost_state;
 mod memory_account;
 mod operation;
 mod parking;
-mod partial_pipeline;
 mod pipeline_end;
 mod publishing;
-mod redirect_loop;
 mod refusals;
 mod replies;
 mod reroute;
@@ -38,17 +36,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
 
 use quanta::Instant;
-use tercet_commands::{CommandError, Handler, MAX_INLINE_COST};
+use tercet_commands::{Handler, MAX_INLINE_COST};
 use tercet_log::Time;
+use tercet_pipeline::{PipelineEnd, RETRY_INTERVAL, WaitReason};
 use tercet_resp::{Limits, Protocol, ProtocolError, ReplyWriter, RequestParser};
 
 use self::delegation::MAX_INLINE_ARGUMENT_COUNT;
 use self::dispatch::{Batch, Dispatch};
 use self::memory_account::MemoryAccount;
 use self::operation::{Completion, Operation};
-pub(crate) use self::parking::PARK_TIMEOUT;
-use self::pipeline_end::PipelineEnd;
-pub(crate) use self::refusals::SlotScope;
+pub(crate) use self::refusals::find_command_scope;
 use self::replies::ReplyQueue;
 use self::reroute::Reroute;
 use self::retry_order::ExpectedRetries;
@@ -68,18 +65,10 @@ const READ_AHEAD_BYTES: usize = 1 << 20;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum BatchEnd {
     InputExhausted,
-    /// The next command needs the connection's earlier writes committed, and its messages published.
-    CommitsPending,
     /// The time slice, the reply queue or an operation interrupted the batch.
     Interrupted,
-    /// The next command joins a transaction, or is forwarded, once its slot's handoff ends.
-    HandoffPending,
-    /// The next command waits for `awaited_fetch`.
-    FetchPending,
-    /// The next command waits until this time to be redirected: see [`self_redirect`].
-    ReadHeld(Time),
-    /// The next command waits for the retry of an earlier one: see [`retry_order`].
-    RetryPending,
+    /// The next command stays in the input, and is dispatched again after this wait.
+    Waiting(WaitReason),
 }
 
 /// A driver calls [`Self::advance`] after each read and each wake-up, then sends
@@ -168,10 +157,8 @@ impl Session {
     fn record_arrival(&mut self, received: &[u8]) -> ClockReading {
         self.arrival = read_clocks();
         if let Some(state) = &mut self.state {
-            state.backlog.record_read(self.arrival.monotonic);
-            if self.input.is_empty() && self.replies.is_empty() {
-                state.executed_writes.record_round_trip();
-            }
+            let is_idle = self.input.is_empty() && self.replies.is_empty();
+            state.pipeline.handle_input(is_idle, self.arrival.monotonic);
         }
         self.later_input_length = self.later_input_length.saturating_add(received.len());
         self.client.activity.last_input_ns.set(self.arrival.monotonic.0);
@@ -186,7 +173,7 @@ impl Session {
     #[inline]
     pub fn handle_input_drained(&mut self) {
         if let (Some(state), BatchEnd::InputExhausted) = (&mut self.state, self.batch_end) {
-            state.backlog.handle_input_drained();
+            state.pipeline.handle_input_drained();
         }
     }
 
@@ -313,18 +300,19 @@ impl Session {
                 }
             };
             if !batch.has_fetched && state.must_await_retry(&input[offset..]) {
-                self.client.wake_after(parking::RETRY_INTERVAL);
-                break BatchEnd::RetryPending;
+                self.client.wake_after(RETRY_INTERVAL);
+                break BatchEnd::Waiting(WaitReason::Retry);
             }
             let mut length = request.length;
             let dispatch = batch.dispatch(state, &mut self.replies, &request.arguments);
             drop(request);
             match dispatch {
                 Dispatch::Completed => {}
-                Dispatch::CommitsPending => break BatchEnd::CommitsPending,
-                Dispatch::HandoffPending => {
-                    self.client.wake_after(parking::RETRY_INTERVAL);
-                    break BatchEnd::HandoffPending;
+                Dispatch::Wait(reason) => {
+                    if reason == WaitReason::Owner {
+                        self.client.wake_after(RETRY_INTERVAL);
+                    }
+                    break BatchEnd::Waiting(reason);
                 }
                 Dispatch::FetchPending(fetch) => {
                     (state.arrival, state.start_time) = (self.arrival, read_time());
@@ -333,7 +321,7 @@ impl Session {
                     let is_pending = fetch.poll_response(&self.client.waker).is_pending();
                     debug_assert!(is_pending, "another task handles responses");
                     self.awaited_fetch = Some(fetch);
-                    break BatchEnd::FetchPending;
+                    break BatchEnd::Waiting(WaitReason::Fetch);
                 }
                 Dispatch::Moved(spec) => {
                     state.reroute = Reroute::Forbidden;
@@ -344,7 +332,11 @@ impl Session {
                 Dispatch::Operation(command) => {
                     batch.retained_slot = None;
                     let mut state = self.state.take().expect("no operation is running");
-                    self.pipeline_end.withhold_redirect(&state, self.arrival.monotonic);
+                    self.pipeline_end.withhold_redirect(
+                        &state.pipeline,
+                        self.arrival.monotonic,
+                        now.monotonic,
+                    );
                     (state.arrival, state.start_time) = (self.arrival, now.monotonic);
                     if input.len() - offset - length < self.later_input_length {
                         (state.earlier_arrival, self.later_input_length) = (self.arrival, 0);
@@ -352,16 +344,12 @@ impl Session {
                     state.operation_scope = state.find_scope(command.spec, command.slot);
                     let is_read = command.spec.is_pure_read()
                         && matches!(command.spec.handler, Handler::Data(_));
-                    if !is_read {
-                        self.replies.record_side_effect();
-                    }
-                    self.replies.late_refusals.running_scope =
-                        state.operation_scope.filter(|_| !is_read);
+                    self.replies.order.start_operation(state.operation_scope, is_read);
                     self.memory_account
                         .set_operation_bytes(command.get_size_bytes() + state.get_retained_bytes());
                     let may_reroute = state.reroute != Reroute::Requested
                         && !self.is_delegate
-                        && state.may_reroute(&command);
+                        && state.may_reroute(&command, now.monotonic);
                     state.reroute = if may_reroute { Reroute::Allowed } else { Reroute::Forbidden };
                     let slot = command.slot;
                     self.operation = Some(operation::start(state, command, now));
@@ -437,7 +425,6 @@ impl Session {
         let Completion { mut state, mut reply, mut dependency, is_push, rerouted_command } =
             completion;
         self.operation = None;
-        let error = state.operation_error.take();
         state.release_publication(&mut self.replies);
         if state.arrival.monotonic > self.arrival.monotonic {
             self.arrival = state.arrival;
@@ -446,8 +433,8 @@ impl Session {
             return self.finish_delegation(state, reply);
         }
         if rerouted_command.is_some() {
-            (self.rerouted_command, self.replies.late_refusals.running_scope) =
-                (rerouted_command, None);
+            self.rerouted_command = rerouted_command;
+            self.replies.order.finish_operation(None, false);
             self.worker.recycle_buffer(reply);
             self.memory_account.set_operation_bytes(0);
             self.state = Some(state);
@@ -456,24 +443,11 @@ impl Session {
         if std::mem::take(&mut state.must_flush_messages) {
             self.replies.append_buffer(self.client.take_messages());
         }
-        let is_read = self.replies.late_refusals.running_scope.take().is_none();
-        if let Some(scope) = state.operation_scope.filter(|&scope| !state.refusals.contains(scope))
-        {
-            // Only a read can have started before an earlier one was refused.
-            if let Some(error) = self.replies.late_refusals.find_error(scope) {
-                dependency = None;
-                reply.clear();
-                state.write_rejection(
-                    None,
-                    error,
-                    &mut ReplyWriter::new(&mut reply, state.protocol),
-                );
-            } else if !is_read || dependency.is_none() {
-                self.replies.record_execution(scope);
-            }
-        }
-        if matches!(error.as_deref(), Some(CommandError::UnknownOutcome(_))) {
-            state.record_unknown_outcome();
+        let scope = state.operation_scope.filter(|&scope| !state.pipeline.is_refused(scope));
+        if let Some(error) = self.replies.order.finish_operation(scope, dependency.is_some()) {
+            dependency = None;
+            reply.clear();
+            state.write_rejection(None, &error, &mut ReplyWriter::new(&mut reply, state.protocol));
         }
         let is_suppressed = state.finish_command() && !is_push;
         self.replies.append_reply(reply, dependency, is_suppressed);
@@ -532,7 +506,9 @@ impl Session {
             Some(_)
                 if !matches!(
                     self.batch_end,
-                    BatchEnd::FetchPending | BatchEnd::ReadHeld(_) | BatchEnd::RetryPending
+                    BatchEnd::Waiting(
+                        WaitReason::Fetch | WaitReason::SelfRedirect(_) | WaitReason::Retry
+                    )
                 ) =>
             {
                 0
@@ -549,12 +525,8 @@ impl Session {
             return true;
         }
         let has_command = match self.batch_end {
-            BatchEnd::InputExhausted
-            | BatchEnd::HandoffPending
-            | BatchEnd::FetchPending
-            | BatchEnd::ReadHeld(_)
-            | BatchEnd::RetryPending => false,
-            BatchEnd::CommitsPending => !self.has_unfinished_requests(),
+            BatchEnd::Waiting(WaitReason::EarlierRequests) => !self.has_unfinished_requests(),
+            BatchEnd::InputExhausted | BatchEnd::Waiting(_) => false,
             BatchEnd::Interrupted => true,
         };
         has_command

@@ -3,6 +3,7 @@
 use std::pin::Pin;
 
 use tercet_commands::{CommandFlags, CommandResult, Handler, ServerCommand};
+use tercet_pipeline::{Outcome, WaitReason};
 use tercet_resp::ReplyWriter;
 
 use super::SessionState;
@@ -15,7 +16,7 @@ use crate::commit_dependency::CommitDependency;
 use crate::execution::{Execution, make_unserved_error};
 use crate::feed_manager::await_feeds;
 use crate::owned_command::OwnedCommand;
-use crate::replication::{ClockReading, read_clocks};
+use crate::replication::{ClockReading, read_clocks, read_time};
 use crate::slots::Access;
 
 pub(super) type Operation = Pin<Box<dyn Future<Output = Completion>>>;
@@ -44,11 +45,12 @@ pub(super) fn start(
 ) -> Operation {
     Box::pin(async move {
         let spec = command.spec;
-        let write_scope = state.operation_scope.filter(|_| state.is_write_request(spec));
+        let request = (state.operation_scope, state.is_write_request(spec));
         let mut reply = state.worker.take_buffer();
         let result = run_command(&mut state, &mut command, now, &mut reply).await;
         state.finish_tracked_reads();
         if state.reroute == Reroute::Requested {
+            state.operation_outcome = None;
             let rerouted_command = Some(Box::new(command));
             return Completion { rerouted_command, ..Completion::from_reply(state, reply) };
         }
@@ -56,22 +58,23 @@ pub(super) fn start(
             reply.clear();
             state.record_operation_error(&error);
             if spec.flags.contains(CommandFlags::BLOCKING) {
-                state.forwarding.record_blocking_error(&error);
+                state.pipeline.record_blocking_error(&error);
             }
             let writer = &mut ReplyWriter::new(&mut reply, state.protocol);
             state.write_rejection(Some(spec), &error, writer);
             None
         });
         if matches!(spec.handler, Handler::Server(ServerCommand::Scan)) {
-            state.forwarding.record_scan();
+            state.pipeline.record_scan(read_time());
         }
         if let Some(dependency) = dependency.as_ref().filter(|dependency| dependency.is_write) {
-            state.executed_writes.record_write(dependency.log.slot());
+            state.pipeline.record_write(dependency.log.slot());
         }
-        if let Some(scope) = write_scope {
-            state.refusals.record_write_reply(scope);
+        let outcome = state.operation_outcome.take().map_or(Outcome::Completed, |outcome| *outcome);
+        state.report_outcome(request, &outcome);
+        if outcome == Outcome::Completed {
+            state.encode_script_error(spec, &mut reply);
         }
-        state.encode_script_error(spec, &mut reply);
         let is_push = spec.flags.contains(CommandFlags::PUBSUB | CommandFlags::NOSCRIPT)
             && !reply.starts_with(b"-");
         Completion { state, reply, dependency, is_push, rerouted_command: None }
@@ -139,7 +142,8 @@ async fn run_command(
         if let Some(slot) = slot
             && execution.is_rolled_back()
             && execution.side_effects.irreversible_command.is_none()
-            && state.operation_error.as_deref() == Some(&make_unserved_error(slot))
+            && state.operation_outcome.as_deref()
+                == Some(&Outcome::Refused(make_unserved_error(slot)))
         {
             execution.finish()?;
             if Box::pin(state.try_reroute_after_handoff(slot)).await {
@@ -160,7 +164,7 @@ async fn run_command(
         }
         let Some((request, duration)) = block_request else {
             if has_source(spec) {
-                state.forwarding.last_eval_time = state.start_time;
+                state.last_eval_time = state.start_time;
             }
             // A shard channel needs the slot's lease, but none of its data.
             let uses_data = !spec.flags.contains(CommandFlags::PUBSUB);
@@ -192,7 +196,7 @@ async fn run_command(
             }
             Wakeup::Retry => *command = blocked.get_command().clone(),
         }
-        state.check_connected()?;
+        state.finish_wait(WaitReason::Data)?;
         previous_block = Some(blocked);
         state.arrival = read_clocks();
     }

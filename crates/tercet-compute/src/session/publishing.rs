@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use tercet_commands::{CommandResult, CommandSpec, Handler, ServerCommand};
-use tercet_pipeline::Callers;
 
 use super::replies::ReplyQueue;
 use super::{Session, SessionState};
@@ -39,32 +38,12 @@ impl SessionState {
         }
     }
 
-    /// Call for a request whose slot is not refused. Where callers share a connection, it may be
-    /// another caller's, whose writes a retry could repeat or reorder.
-    #[cold]
-    pub(super) fn end_other_message_refusal(&mut self, spec: &CommandSpec) {
-        let is_same_caller = match self.client.get_profile().callers {
-            Callers::One => true,
-            // A wrong guess refuses no write.
-            Callers::PresumablyOne => {
-                matches!(spec.handler, Handler::Server(ServerCommand::Publish))
-            }
-            Callers::Several => false,
-        };
-        if !is_same_caller {
-            self.refusals.remove_write_error();
-        }
-    }
-
-    /// Call before a command of a transaction or script. A message that follows a refused write
-    /// refuses the whole, since the client would not repeat a dropped one.
+    /// Call before a command of a transaction or script.
     #[inline]
     pub fn check_enclosed_message(&mut self, spec: &CommandSpec) -> CommandResult {
         use ServerCommand::{Publish, Spublish};
         match spec.handler {
-            Handler::Server(Publish | Spublish) if !self.refusals.has_failed_write() => {
-                self.refusals.check_message()
-            }
+            Handler::Server(Publish | Spublish) => self.pipeline.admit_enclosed_message(),
             _ => Ok(()),
         }
     }
@@ -75,16 +54,11 @@ impl SessionState {
         self.publication.get_or_insert_with(create).clone()
     }
 
-    pub(super) fn record_unknown_outcome(&mut self) {
-        self.has_unknown_outcome = true;
-        self.refusals.record_failed_write();
-    }
-
     /// Call at the end of an operation, before its own reply joins `replies`.
     #[inline]
     pub(super) fn release_publication(&mut self, replies: &mut ReplyQueue) {
         let Some(publication) = self.publication.take() else { return };
-        if replies.late_refusals.has_unknown_outcome || self.refusals.check_message().is_err() {
+        if replies.order.has_unknown_outcome() || self.pipeline.admit_message().is_err() {
             return publication.decide(false);
         }
         replies.await_publication(&publication);
@@ -93,7 +67,7 @@ impl SessionState {
 }
 
 impl Session {
-    /// Whether a request for which [`super::Dispatch::CommitsPending`] was returned must still wait.
+    /// Whether a request that waits for earlier ones must still do so.
     #[inline]
     pub(super) fn has_unfinished_requests(&self) -> bool {
         self.replies.has_pending_commits() || self.client.is_publishing()

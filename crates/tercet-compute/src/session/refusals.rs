@@ -1,347 +1,121 @@
-//! Keeps a client's retry from reordering its pipeline.
-//!
-//! Clients retry a refused command after the rest of its pipeline. So a retryable error is sent only
-//! if no later command has started on its slot, and it then refuses the later ones too, until
-//! the [pipeline ends](super::pipeline_end).
+//! Reports each request's refusal or outcome to the [`PipelineState`](tercet_pipeline::PipelineState).
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering::Relaxed;
-use std::task::Waker;
-use std::time::Duration;
+use tercet_commands::{CommandError, CommandSpec, Handler, ServerCommand};
+use tercet_log::Slot;
+use tercet_pipeline::{Outcome, SlotScope, defers_refusal};
+use tercet_resp::ReplyWriter;
 
-use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, ServerCommand};
-use tercet_log::{Slot, Time};
-use tercet_pipeline::RefusalContext;
-
-use super::SessionState;
+use super::{Session, SessionState};
 use crate::commands::Aggregation;
-use crate::config::split_address;
-use crate::node::Node;
-use crate::slots::{Access, AdmissionError};
+use crate::replication::read_time;
+use crate::slots::Access;
 
-/// A multiplexed connection may never be idle, so a refusal ends this long after it was last sent.
-const MAX_PIPELINE_DURATION: Duration = Duration::from_millis(500);
-
-/// The slots on which a command is ordered with the rest of its pipeline.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum SlotScope {
-    One(Slot),
-    All,
-}
-
-impl SlotScope {
-    /// Returns `None` for a command that has no keys and changes none.
-    pub fn from_command(spec: &CommandSpec, slot: Option<Slot>) -> Option<Self> {
-        slot.map(Self::One).or_else(|| {
-            let may_write = Access::from_command(spec) != Access::Read;
-            (may_write || Aggregation::from_command(spec).is_some()).then_some(Self::All)
-        })
-    }
-}
-
-type Errors = BTreeMap<SlotScope, CommandError>;
-
-/// The refusals of a connection's current pipeline.
-#[derive(Default)]
-pub(super) struct Refusals {
-    /// A command of the pipeline has waited for its whole timeout, so the others do not wait.
-    pub has_timed_out: bool,
-    /// The latest request was refused, and its client will send it to this node again.
-    pub is_last_request_retried_here: bool,
-    /// The reply to later messages, which could announce a write that was refused or lost.
-    message_error: Option<Box<CommandError>>,
-    pub has_refused_message: bool,
-    /// A MOVED must be sent together with those for the rest of its pipeline.
-    pub must_withhold_redirect: bool,
-    errors: Errors,
-    /// The keys of `errors` that have refused a request since their causes were last checked.
-    repeated_scopes: BTreeSet<SlotScope>,
-    expiring: Option<Box<ExpiringRefusals>>,
-}
-
-struct ExpiringRefusals {
-    errors: Errors,
-    message_error: Option<Box<CommandError>>,
-    /// The length of the connection's output that includes `errors`.
-    output_end: u64,
-    send_time: Option<Time>,
-}
-
-impl Refusals {
-    #[inline]
-    pub fn is_active(&self) -> bool {
-        !self.errors.is_empty() || self.message_error.is_some() || self.expiring.is_some()
-    }
-
-    #[inline]
-    pub fn find_message_error(&self) -> Option<&CommandError> {
-        let error = self.message_error.as_deref();
-        let error = error.or_else(|| self.expiring.as_ref()?.message_error.as_deref());
-        error.or_else(|| Some(self.find_error(SlotScope::All)?.1))
-    }
-
-    /// Whether a write got UNKNOWNOUTCOME.
-    pub fn has_failed_write(&self) -> bool {
-        self.find_message_error().is_some_and(|error| !error.is_retryable())
-    }
-
-    pub fn record_failed_write(&mut self) {
-        let text = "The message was not published, because an earlier write has an unknown outcome";
-        self.message_error = Some(Box::new(text.into()));
-    }
-
-    /// Call if `error` is the reply to a write. Later messages get the same error, so that the
-    /// client repeats them after the write, and on the same node.
-    pub fn record_write_error(&mut self, error: &CommandError) {
-        if error.is_retryable() && !self.has_failed_write() {
-            self.message_error = Some(Box::new(error.clone()));
-        }
-    }
-
-    /// Reverts [`Self::record_write_error`].
-    pub fn remove_write_error(&mut self) {
-        self.message_error.take_if(|error| error.is_retryable());
-        if let Some(expiring) = &mut self.expiring {
-            expiring.message_error.take_if(|error| error.is_retryable());
-        }
-    }
-
-    /// Call when a write in `scope` has its reply, and any refusal of it has been recorded.
-    #[inline]
-    pub fn record_write_reply(&mut self, scope: SlotScope) {
-        if self.is_active()
-            && let Some((_, error)) = self.find_error(scope)
-        {
-            self.record_write_error(&error.clone());
-        }
-    }
-
-    /// Call before a message is published. An error renews the refusal.
-    #[inline]
-    pub fn check_message(&mut self) -> CommandResult {
-        let Some(error) = self.find_message_error().cloned() else { return Ok(()) };
-        (self.message_error, self.has_refused_message) = (Some(Box::new(error.clone())), true);
-        Err(error)
-    }
-
-    /// Call for a request that an error of this function refuses. That renews the refusal.
-    #[inline]
-    pub fn check_slot(&mut self, slot: Slot) -> CommandResult {
-        if self.is_active() { self.repeat_error(slot) } else { Ok(()) }
-    }
-
-    #[cold]
-    fn repeat_error(&mut self, slot: Slot) -> CommandResult {
-        let Some((&scope, error)) = self.find_error(SlotScope::One(slot)) else { return Ok(()) };
-        let error = error.clone();
-        self.repeated_scopes.insert(scope);
-        // The refusal of all slots must last as long as the one that has caused it.
-        if let Some((_, error)) = self.find_error(SlotScope::All) {
-            self.errors.insert(SlotScope::All, error.clone());
-        }
-        self.insert_error(scope, error.clone());
-        Err(error)
-    }
-
-    fn insert_error(&mut self, scope: SlotScope, error: CommandError) {
-        self.is_last_request_retried_here = !matches!(error, CommandError::Moved { .. });
-        self.errors.insert(scope, error);
-    }
-
-    #[inline]
-    pub fn contains(&self, scope: SlotScope) -> bool {
-        self.is_active() && self.find_error(scope).is_some()
-    }
-
-    fn find_error(&self, scope: SlotScope) -> Option<(&SlotScope, &CommandError)> {
-        let mut maps = std::iter::once(&self.errors)
-            .chain(self.expiring.as_ref().map(|expiring| &expiring.errors));
-        maps.find_map(|errors| {
-            errors.get_key_value(&scope).or_else(|| errors.get_key_value(&SlotScope::All))
-        })
-    }
-
-    /// Refuses the rest of the pipeline's commands in `scope`, if clients retry `error`.
-    pub fn record_error(&mut self, scope: SlotScope, error: &CommandError) {
-        if !error.is_retryable() || self.contains(scope) {
-            return;
-        }
-        // `error` may name a slot, and MOVED would redirect the others.
-        let error = match scope {
-            SlotScope::One(_) => error.clone(),
-            SlotScope::All => {
-                CommandError::TryAgain("An earlier command of the pipeline was refused".into())
-            }
-        };
-        self.insert_error(scope, error);
-    }
-
-    /// Reverts [`Self::record_error`] for an error that is not sent, and follows no other for `slot`.
-    pub fn remove_error(&mut self, slot: Slot) {
-        for scope in [SlotScope::One(slot), SlotScope::All] {
-            self.errors.remove(&scope);
-            self.repeated_scopes.remove(&scope);
-        }
-    }
-
-    /// All input that arrived before `now` must have been dispatched, so that a slow command does not
-    /// end its own pipeline. `sent_bytes` counts from the start of the connection.
-    pub fn expire_errors(&mut self, sent_bytes: u64, unsent_bytes: u64, now: Time) {
-        let expiring = self.expiring.get_or_insert_with(|| {
-            let errors = std::mem::take(&mut self.errors);
-            let output_end = sent_bytes + unsent_bytes;
-            let message_error = self.message_error.take();
-            Box::new(ExpiringRefusals { errors, message_error, output_end, send_time: None })
-        });
-        if sent_bytes >= expiring.output_end
-            && now > *expiring.send_time.get_or_insert(now) + MAX_PIPELINE_DURATION
-        {
-            (self.expiring, self.has_timed_out) = (None, false);
-        }
-    }
-}
-
-impl SessionState {
-    /// Refuses the rest of the pipeline's commands for `slot` with `error`, which it returns.
-    pub fn refuse_slot(&mut self, slot: Slot, error: CommandError) -> CommandError {
-        self.record_refusal(SlotScope::One(slot), &error);
-        error
-    }
-
-    /// MOVED also suspends forwarding, because more of the pipeline may arrive after the refusal ends.
-    pub(super) fn record_refusal(&mut self, scope: SlotScope, error: &CommandError) {
-        self.refusals.record_error(scope, error);
-        if self.client.get_profile().repeats_later_requests(error) {
-            self.refusals.record_error(SlotScope::All, error);
-        }
-        if let CommandError::Moved { slot, .. } = *error {
-            self.forwarding.record_redirect(slot);
-            self.refusals.must_withhold_redirect |=
-                self.client.get_profile().reorders_on_first_redirect;
-        }
-    }
-
-    /// Whether a request has been refused only because an earlier one was. It would get another
-    /// reply now, so its pipeline must be ended. The caller must not hold a slot lock.
-    pub(super) fn take_outdated_refusal(&mut self) -> bool {
-        let scopes = std::mem::take(&mut self.refusals.repeated_scopes);
-        std::mem::take(&mut self.refusals.has_refused_message)
-            || (self.refusals.must_withhold_redirect && !scopes.is_empty())
-            || scopes.into_iter().any(|scope| match scope {
-                SlotScope::One(slot) => !self.is_error_current(slot, &self.refusals.errors[&scope]),
-                SlotScope::All => true,
-            })
-    }
-
-    fn is_error_current(&self, slot: Slot, error: &CommandError) -> bool {
-        use AdmissionError::*;
-        let node = self.node;
-        if !node.slots.is_served(slot)
-            && let Some(redirect) = node.find_redirect(slot)
-        {
-            return redirect == *error && self.find_slot_policy(slot).is_none();
-        }
-        match (error, node.slots.try_admit(slot, Access::Modify, self.arrival, Waker::noop())) {
-            (CommandError::Moved { .. }, _) => false,
-            _ if node.continuity.is_map_stale.load(Relaxed) => false,
-            (CommandError::Busy(_), admission) => matches!(admission, Err(Locked)),
-            (_, admission) => {
-                matches!(admission, Err(NoLease | NotServed { .. } | NoQuorum | Stalled))
-            }
-        }
-    }
-
-    /// The scope of a request, which for EXEC is that of the queued commands.
-    pub(super) fn find_scope(&self, spec: &CommandSpec, slot: Option<Slot>) -> Option<SlotScope> {
-        match (spec.handler, &self.transaction) {
-            (Handler::Server(ServerCommand::Exec), Some(transaction)) => transaction.scope,
-            _ => SlotScope::from_command(spec, slot),
-        }
-    }
-
-    /// Whether a request, or for EXEC one of the queued commands, may change a key.
-    pub(super) fn is_write_request(&self, spec: &CommandSpec) -> bool {
-        let access = match (spec.handler, &self.transaction) {
-            (Handler::Server(ServerCommand::Exec), Some(transaction)) => transaction.access,
-            _ => Access::from_command(spec),
-        };
-        access != Access::Read
-    }
-
-    /// Call for each error that becomes the reply to the current operation.
-    pub fn record_operation_error(&mut self, error: &CommandError) {
-        let repeats_later_requests = self.client.get_profile().repeats_later_requests(error);
-        if let Some(scope) =
-            self.operation_scope.or(repeats_later_requests.then_some(SlotScope::All))
-        {
-            self.record_refusal(scope, error);
-        }
-        self.operation_error = Some(Box::new(error.clone()));
-    }
-
-    /// The reply to the current request, which `cause` has refused.
-    #[cold]
-    pub fn choose_error(&self, cause: &CommandError) -> CommandError {
-        let context = RefusalContext {
-            follows_write: self.follows_write(),
-            is_transaction: self.transaction.is_some()
-                || self.client.find_last_command().is_some_and(is_exec),
-            is_target_down: is_target_down(self.node, cause),
-            needs_ask: matches!(*cause, CommandError::Moved { slot, .. } if self.needs_ask_redirect(slot)),
-        };
-        self.client.get_profile().choose_error(cause, context)
-    }
+/// Returns `None` for a command that has no keys and changes none.
+pub(crate) fn find_command_scope(spec: &CommandSpec, slot: Option<Slot>) -> Option<SlotScope> {
+    slot.map(SlotScope::One).or_else(|| {
+        let may_write = Access::from_command(spec) != Access::Read;
+        (may_write || Aggregation::from_command(spec).is_some()).then_some(SlotScope::All)
+    })
 }
 
 pub(super) fn is_exec(spec: &CommandSpec) -> bool {
     matches!(spec.handler, Handler::Server(ServerCommand::Exec))
 }
 
-/// Whether `error` is a redirect that names a failed node.
-pub(super) fn is_target_down(node: &Node, error: &CommandError) -> bool {
-    let CommandError::Moved { host, port, .. } = error else { return false };
-    let topology = node.get_routing_topology();
-    let nodes = topology.compute_nodes.values();
-    let targets = nodes.filter(|node| split_address(&node.address) == (&**host, *port));
-    targets.map(|node| node.is_down).min() == Some(true)
+impl SessionState {
+    /// The scope of a request, which for EXEC is that of the queued commands.
+    pub(super) fn find_scope(&self, spec: &CommandSpec, slot: Option<Slot>) -> Option<SlotScope> {
+        match &self.transaction {
+            Some(transaction) if is_exec(spec) => transaction.scope,
+            _ => find_command_scope(spec, slot),
+        }
+    }
+
+    /// Whether a request, or for EXEC one of the queued commands, may change a key.
+    pub(super) fn is_write_request(&self, spec: &CommandSpec) -> bool {
+        let access = match &self.transaction {
+            Some(transaction) if is_exec(spec) => transaction.access,
+            _ => Access::from_command(spec),
+        };
+        access != Access::Read
+    }
+
+    /// Whether a command for `slot`, which is not served here, is queued in the open transaction.
+    pub fn may_queue_moved_command(&mut self, spec: &CommandSpec, slot: Slot) -> bool {
+        let (pipeline, host) = self.borrow_pipeline();
+        pipeline.may_forward_transaction(&host, slot, read_time())
+            || defers_refusal(&host, spec, slot)
+    }
+
+    /// Refuses the rest of the pipeline's commands in `scope`, if clients retry `error`.
+    pub fn refuse_scope(&mut self, scope: Option<SlotScope>, error: &CommandError) {
+        let (pipeline, host) = self.borrow_pipeline();
+        pipeline.refuse(&host, scope, error, read_time());
+    }
+
+    /// Refuses the rest of the pipeline's commands for `slot` with `error`, which it returns.
+    pub fn refuse_slot(&mut self, slot: Slot, error: CommandError) -> CommandError {
+        self.refuse_scope(Some(SlotScope::One(slot)), &error);
+        error
+    }
+
+    /// Call for each error that becomes the reply to the current operation.
+    pub fn record_operation_error(&mut self, error: &CommandError) {
+        self.refuse_scope(self.operation_scope, error);
+        self.operation_outcome = Some(Box::new(Outcome::from_error(error)));
+    }
+
+    #[inline]
+    pub(super) fn report_outcome(&mut self, request: (Option<SlotScope>, bool), outcome: &Outcome) {
+        let (pipeline, host) = self.borrow_pipeline();
+        pipeline.handle_outcome(&host, request, outcome, read_time());
+    }
+
+    /// The reply to the current request, which `cause` has kept from executing. If `is_last_reply`, the
+    /// connection can be closed instead.
+    #[cold]
+    pub fn choose_reply(
+        &mut self,
+        cause: &CommandError,
+        is_last_reply: bool,
+    ) -> Option<CommandError> {
+        let is_transaction =
+            self.transaction.is_some() || self.client.find_last_command().is_some_and(is_exec);
+        let (pipeline, host) = self.borrow_pipeline();
+        let reply = pipeline.choose_reply(&host, cause, is_transaction, is_last_reply, read_time());
+        if reply.is_none() {
+            self.client.request_close();
+        }
+        reply
+    }
+
+    /// Writes the error of a command that was not executed. With `spec`, no later command may have
+    /// started, since the connection can be closed instead.
+    #[cold]
+    pub fn write_rejection(
+        &mut self,
+        spec: Option<&CommandSpec>,
+        cause: &CommandError,
+        reply: &mut ReplyWriter,
+    ) {
+        let (offset, is_last_reply) = (reply.get_offset(), spec.is_some_and(|spec| !is_exec(spec)));
+        let Some(error) = self.choose_reply(cause, is_last_reply) else { return };
+        error.write_to(reply);
+        self.worker.statistics.record_error(&reply.buffer[offset..]);
+        if let Some(spec) = spec {
+            self.worker.statistics.commands[spec.index].rejection_count.add(1);
+        }
+    }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn get_refused(refusals: &Refusals) -> [bool; 2] {
-        [1, 2].map(|slot| refusals.contains(SlotScope::One(slot)))
-    }
-
-    #[test]
-    fn each_refusal_expires_only_after_its_error_was_sent() {
-        let time = |milliseconds| Time(0) + Duration::from_millis(milliseconds);
-        let mut refusals = Refusals::default();
-        refusals.record_error(SlotScope::One(1), &CommandError::NotResident);
-        refusals.expire_errors(0, 100, time(0));
-        refusals.expire_errors(50, 50, time(5000));
-        refusals.expire_errors(100, 0, time(6000));
-        for slot in [1, 2] {
-            refusals.record_error(SlotScope::One(slot), &CommandError::NotResident);
+impl Session {
+    #[inline]
+    pub(super) fn apply_late_refusals(&mut self) {
+        if self.replies.order.has_failures()
+            && let Some(state) = &mut self.state
+        {
+            let (pipeline, host) = state.borrow_pipeline();
+            pipeline.handle_failed_replies(&host, &mut self.replies.order, read_time());
         }
-        assert_eq!(get_refused(&refusals), [true, true]);
-        refusals.expire_errors(200, 0, time(6501));
-        refusals.expire_errors(200, 0, time(6502));
-        assert_eq!(get_refused(&refusals), [false, true]);
-        refusals.expire_errors(200, 0, time(7003));
-        assert!(!refusals.is_active());
-    }
-
-    #[test]
-    fn only_retryable_errors_refuse_and_a_redirect_stays_with_its_slot() {
-        let mut refusals = Refusals::default();
-        refusals.record_error(SlotScope::All, &CommandError::OutOfMemory);
-        assert_eq!(get_refused(&refusals), [false, false]);
-        let redirect = CommandError::Moved { slot: 1, host: "host".into(), port: 1 };
-        refusals.record_error(SlotScope::One(1), &redirect);
-        refusals.record_error(SlotScope::All, &redirect);
-        assert_eq!(refusals.check_slot(1), Err(redirect));
-        assert!(matches!(refusals.check_slot(2), Err(CommandError::TryAgain(_))));
     }
 }

@@ -5,11 +5,11 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::task::Poll;
 
+use tercet_pipeline::{FailurePass, PendingReplies, PendingRequest, WithheldOutput};
 use tercet_prefetch::PrefetchQueue;
 use tercet_resp::{Protocol, ReplyWriter};
 
-use super::SlotScope;
-use super::late_refusals::{FailurePass, LateRefusals, PendingRequest};
+use super::host::is_target_down;
 use crate::client_memory::UNCHARGED_BYTES;
 use crate::clients::Client;
 use crate::commit_dependency::CommitDependency;
@@ -36,16 +36,7 @@ struct PendingReply {
     /// The offset of the first reply of the same batch.
     batch_offset: usize,
     dependency: CommitDependency,
-    sequence_number: u64,
-    follows_write: bool,
-}
-
-/// The part of the ready output that waits for the [end of a pipeline](super::pipeline_end).
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum WithheldOutput {
-    Nothing,
-    LastByte,
-    Everything,
+    request: PendingRequest,
 }
 
 pub(super) struct ReplyQueue {
@@ -62,10 +53,9 @@ pub(super) struct ReplyQueue {
     pub withheld_output: WithheldOutput,
     /// Messages that a reply must not overtake, and the length of the unsent output before that reply.
     awaited_publication: Option<(Weak<Publication>, usize)>,
-    next_sequence_number: u64,
     /// Replies from this sequence number on wait only for a confirmation.
     commit_sequence_end: u64,
-    pub late_refusals: LateRefusals,
+    pub order: PendingReplies,
 }
 
 impl ReplyQueue {
@@ -80,9 +70,8 @@ impl ReplyQueue {
             may_defer_replies: true,
             withheld_output: WithheldOutput::Nothing,
             awaited_publication: None,
-            next_sequence_number: 0,
             commit_sequence_end: 0,
-            late_refusals: LateRefusals::default(),
+            order: PendingReplies::default(),
         }
     }
 
@@ -167,34 +156,13 @@ impl ReplyQueue {
             let is_delayed = !dependency.is_write && dependency.lsn > 0;
             self.worker.statistics.add(Total::DelayedReads, is_delayed.into());
             let range = offset..self.buffer.len();
-            let (batch_offset, sequence_number) = (self.batch_offset, self.next_sequence_number);
-            self.next_sequence_number += 1;
+            let request = self.order.add_reply(dependency.log.slot(), dependency.is_write);
             if is_delayed || dependency.is_write {
-                self.commit_sequence_end = self.next_sequence_number;
+                self.commit_sequence_end = request.sequence_number + 1;
             }
-            if !dependency.is_write {
-                self.late_refusals.add_pending_read();
-            }
-            self.pending.push_back(PendingReply {
-                range,
-                batch_offset,
-                dependency,
-                sequence_number,
-                follows_write: self.late_refusals.follows_write,
-            });
+            let batch_offset = self.batch_offset;
+            self.pending.push_back(PendingReply { range, batch_offset, dependency, request });
         }
-    }
-
-    /// Call before the reply of a command that a retry of an earlier one in `scope` must not follow.
-    #[inline]
-    pub fn record_execution(&mut self, scope: SlotScope) {
-        self.late_refusals.record_execution(scope, self.next_sequence_number);
-    }
-
-    /// Call before the reply of a command that a client must not repeat.
-    #[inline]
-    pub fn record_side_effect(&mut self) {
-        self.late_refusals.record_side_effect(self.next_sequence_number);
     }
 
     /// The first prefetch step for [`Self::poll_commits`] and the send that follows it.
@@ -239,14 +207,13 @@ impl ReplyQueue {
         }
         let (slots, mut prefetcher) =
             (&self.worker.node.slots, self.worker.prefetcher.borrow_mut());
-        while let Some(PendingReply { dependency, .. }) = self.pending.front() {
+        while let Some(PendingReply { dependency, request, .. }) = self.pending.front() {
             match dependency.poll_commit(&client.waker) {
                 Poll::Ready(Ok(())) => {
                     if dependency.is_write {
                         prefetcher.add_committed_slot(slots, dependency.log.slot());
-                    } else {
-                        self.late_refusals.remove_pending_read();
                     }
+                    self.order.remove_reply(*request);
                     self.pending.pop_front();
                 }
                 Poll::Ready(Err(_)) => self.replace_failed_replies(client),
@@ -263,30 +230,18 @@ impl ReplyQueue {
         self.batch_offset = 0;
         let (mut pass, profile) = (FailurePass::default(), client.get_profile());
         for reply in std::mem::take(&mut self.pending) {
-            let PendingReply { ref range, ref dependency, sequence_number, follows_write, .. } =
-                reply;
+            let PendingReply { ref range, ref dependency, request, .. } = reply;
             self.buffer.extend_from_slice(&old_buffer[copied_length..range.start]);
             copied_length = range.end;
-            let (offset, slot) = (self.buffer.len(), dependency.log.slot());
+            let offset = self.buffer.len();
             let failure = match dependency.poll_commit(&client.waker) {
                 Poll::Ready(Err(error)) => {
                     Some(dependency.describe_failure(self.worker.node, error))
                 }
                 _ => None,
             };
-            let request = PendingRequest {
-                slot,
-                is_write: dependency.is_write,
-                sequence_number,
-                follows_write,
-            };
-            match self.late_refusals.find_replacement(
-                self.worker.node,
-                &mut pass,
-                profile,
-                request,
-                failure,
-            ) {
+            let is_target_down = |error: &_| is_target_down(self.worker.node, error);
+            match self.order.replace_reply(&mut pass, profile, request, failure, is_target_down) {
                 Some(_) if range.is_empty() => {}
                 Some(error) => {
                     error.write_to(&mut self.get_writer(Protocol::Resp2));
@@ -416,7 +371,9 @@ impl ReplyQueue {
     /// Whether a pending reply may reveal a write that has not committed.
     #[inline]
     pub fn has_uncommitted_replies(&self) -> bool {
-        self.pending.front().is_some_and(|reply| reply.sequence_number < self.commit_sequence_end)
+        self.pending
+            .front()
+            .is_some_and(|reply| reply.request.sequence_number < self.commit_sequence_end)
     }
 
     pub fn list_pending_writes(&self) -> Vec<CommitDependency> {

@@ -1,14 +1,15 @@
 //! Dispatches a request again if its slot leaves while it waits, so that it can be forwarded.
 
 use tercet_commands::{CommandError, MAX_INLINE_COST};
-use tercet_log::Slot;
+use tercet_log::{Slot, Time};
+use tercet_pipeline::{RETRY_INTERVAL, SlotScope, WaitReason};
 use tercet_resp::encode_request;
 use tokio::time::sleep;
 
-use super::parking::RETRY_INTERVAL;
-use super::{BatchEnd, Session, SessionState, SlotScope};
+use super::{BatchEnd, Session, SessionState};
 use crate::commands::QueuedTransaction;
 use crate::owned_command::OwnedCommand;
+use crate::replication::read_time;
 use crate::slot_store::SlotStore;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -24,11 +25,10 @@ pub(super) enum Reroute {
 impl SessionState {
     /// Call when `command` becomes an operation.
     #[inline]
-    pub(super) fn may_reroute(&self, command: &OwnedCommand) -> bool {
-        let Some(scope @ SlotScope::One(slot)) = self.operation_scope else { return false };
+    pub(super) fn may_reroute(&self, command: &OwnedCommand, now: Time) -> bool {
+        let Some(SlotScope::One(slot)) = self.operation_scope else { return false };
         (self.watches.is_none() || self.transaction.is_none())
-            && !self.refusals.contains(scope)
-            && !self.forwarding.is_retry_pending(slot)
+            && self.pipeline.may_reroute(slot, now)
             && command.get_size_bytes() <= MAX_INLINE_COST
     }
 
@@ -37,14 +37,13 @@ impl SessionState {
     pub(super) fn try_reroute(&mut self, error: &CommandError) -> bool {
         let &CommandError::Moved { slot, .. } = error else { return false };
         // A message can get the MOVED of an earlier write to another slot.
-        if self.reroute != Reroute::Allowed
-            || self.operation_scope != Some(SlotScope::One(slot))
-            || self.find_policy().is_none()
-        {
+        if self.reroute != Reroute::Allowed || self.operation_scope != Some(SlotScope::One(slot)) {
             return false;
         }
-        self.refusals.remove_error(slot);
-        self.forwarding.cancel_redirect(slot);
+        let (pipeline, host) = self.borrow_pipeline();
+        if !pipeline.try_reroute(&host, slot, read_time()) {
+            return false;
+        }
         self.reroute = Reroute::Requested;
         true
     }
@@ -58,10 +57,10 @@ impl SessionState {
         while self.node.slots.is_change_pending(slot) {
             sleep(RETRY_INTERVAL).await;
         }
-        if self.check_connected().is_err() {
+        if self.finish_wait(WaitReason::Owner).is_err() {
             return false;
         }
-        self.refusals.remove_error(slot);
+        self.pipeline.cancel_refusal(slot);
         self.reroute = Reroute::Requested;
         true
     }
@@ -75,7 +74,7 @@ impl SessionState {
         let is_rerouted = match transaction.find_unserved_slot(error) {
             // A wait for the slot that has timed out has recorded a refusal.
             Some(slot) => {
-                !self.refusals.contains(SlotScope::One(slot))
+                !self.pipeline.is_refused(SlotScope::One(slot))
                     && self.try_reroute_after_handoff(slot).await
             }
             None => self.try_reroute(error),

@@ -1,6 +1,4 @@
-//! Applies the connection's [`tercet_pipeline::RetryWindow`].
-
-use std::time::Duration;
+//! Refuses the writes that may be a library's retries after a slot's failure.
 
 use tercet_commands::{CommandResult, Handler, ServerCommand};
 use tercet_log::{Slot, Time};
@@ -13,29 +11,21 @@ use crate::replication::read_time;
 impl SessionState {
     #[inline]
     pub(super) fn get_failover_retry(&self) -> FailoverRetry {
-        match self.forwarding.retry_window_ms {
-            0 => self.client.get_profile().failover_retry,
-            // The forwarding node has the client's connection, and applies the rest.
-            milliseconds => FailoverRetry::Within(Duration::from_millis(milliseconds.into())),
-        }
+        self.pipeline.get_failover_retry(self.client.get_profile())
     }
 
     /// Whether a write for `slot` may be a retry, and so must be neither executed nor forwarded.
     #[inline]
-    pub(super) fn is_in_retry_window(&self, slot: Slot, arrival: Time) -> bool {
-        let retry = self.get_failover_retry();
-        retry != FailoverRetry::Unguarded && {
-            let (mut window, now) = (self.retry_window.get(), read_time());
-            let recovery = self.node.ownership.recoveries.get_recovery(slot, now);
-            let is_refused = window.refuses_write(retry, recovery, arrival, now);
-            self.retry_window.set(window);
-            is_refused
+    pub(super) fn is_in_retry_window(&mut self, slot: Slot, arrival: Time) -> bool {
+        self.get_failover_retry() != FailoverRetry::Unguarded && {
+            let (pipeline, host) = self.borrow_pipeline();
+            pipeline.is_in_retry_window(&host, slot, arrival, read_time())
         }
     }
 
     /// Call under the lock of `slot` for the `commands` of a write, which include its WATCH commands.
     pub(super) fn check_retry_window(
-        &self,
+        &mut self,
         slot: Slot,
         arrival: Time,
         commands: &[&[OwnedCommand]],
@@ -51,16 +41,5 @@ impl SessionState {
             return Err(make_retry_window_error(slot));
         }
         Ok(())
-    }
-
-    /// Call when a request is refused because `slot` is unavailable.
-    pub(super) fn record_outage(&self, slot: Slot) {
-        let (ownership, topology) = (&self.node.ownership, self.node.controller.get_topology());
-        let owner = topology.slots.get(slot).map(|placement| placement.assigned_owner);
-        if self.get_failover_retry() != FailoverRetry::Unguarded
-            && owner.is_some_and(|owner| owner.incarnation == ownership.incarnation)
-        {
-            ownership.recoveries.begin_outage(slot);
-        }
     }
 }

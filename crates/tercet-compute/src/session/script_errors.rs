@@ -9,14 +9,10 @@ use super::forwarded_pipeline::is_refusal;
 use super::publishing::is_script;
 
 impl SessionState {
-    /// Call when an operation has its `reply`, and any refusal of it has been recorded.
+    /// Call for the `reply` of an operation that was not refused.
     #[inline]
     pub(super) fn encode_script_error(&self, spec: &CommandSpec, reply: &mut Vec<u8>) {
-        if self.forwarding.hop_count > 0
-            && is_script(spec)
-            && is_refusal(reply)
-            && self.operation_scope.is_some_and(|scope| !self.refusals.contains(scope))
-        {
+        if self.pipeline.get_hop_count() > 0 && is_script(spec) && is_refusal(reply) {
             let header = format!("!{}\r\n", reply.len() - "-\r\n".len());
             reply.splice(..1, header.into_bytes());
         }
@@ -24,7 +20,7 @@ impl SessionState {
 
     /// Reverts [`Self::encode_script_error`] for the reply at `offset`, unless it enters another tunnel.
     pub(super) fn decode_script_error(&self, replies: &mut Vec<u8>, offset: usize) {
-        if self.forwarding.hop_count == 0
+        if self.pipeline.get_hop_count() == 0
             && replies[offset] == b'!'
             && let Some(header_end) = replies[offset..].iter().position(|&byte| byte == b'\n')
         {

@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use tercet_commands::{CommandError, CommandResult, Handler, resolve_command};
 use tercet_log::{Slot, Time};
-use tercet_pipeline::SelfRedirectRetry;
+use tercet_pipeline::{SelfRedirectRetry, WaitReason};
 
 use super::dispatch::reject_request;
-use super::forward::has_only_slots;
+use super::forward::iter_slots;
 use super::{BatchEnd, ReplyMode, Session, SessionState};
 use crate::clients::RedirectedRead;
 use crate::config::split_address;
@@ -39,7 +39,7 @@ impl Session {
     pub(super) fn try_redirect_to_self(&mut self, input: &[u8]) -> Option<usize> {
         let now = read_time();
         let hold_end = match std::mem::replace(&mut self.batch_end, BatchEnd::Interrupted) {
-            BatchEnd::ReadHeld(hold_end) => Some(hold_end),
+            BatchEnd::Waiting(WaitReason::SelfRedirect(hold_end)) => Some(hold_end),
             _ => None,
         };
         if now > self.client.redirect_deadline.load() {
@@ -69,16 +69,16 @@ impl Session {
                 && matches!(spec.handler, Handler::Data(_))
                 && node.slots.is_served(slot);
             return is_redirectable.then(|| {
-                self.batch_end = BatchEnd::ReadHeld(now + HOLD_DURATION);
+                self.batch_end = BatchEnd::Waiting(WaitReason::SelfRedirect(now + HOLD_DURATION));
                 self.client.wake_after(HOLD_DURATION);
                 0
             });
         };
-        if !has_only_slots(&input[length..], |other| other != slot) {
+        if !iter_slots(&input[length..]).all(|other| other.is_some_and(|other| other != slot)) {
             return None;
         }
         if now < hold_end {
-            self.batch_end = BatchEnd::ReadHeld(hold_end);
+            self.batch_end = BatchEnd::Waiting(WaitReason::SelfRedirect(hold_end));
             return Some(0);
         }
         let error = state.try_make_self_redirect(slot, &input[..length], now)?;

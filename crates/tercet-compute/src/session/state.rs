@@ -7,15 +7,10 @@ use std::time::Duration;
 
 use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec, Handler};
 use tercet_log::{Slot, Time};
-use tercet_pipeline::RetryWindow;
-use tercet_pipeline::{Backlog, ExecutedWrites};
-use tercet_resp::{Protocol, ReplyWriter};
+use tercet_pipeline::{Outcome, PipelineState, RedirectLoop, SlotScope, WatchHistory};
+use tercet_resp::Protocol;
 
-use super::forward::Forwarding;
-use super::lost_watch::WatchHistory;
 use super::memory_account::MemoryAccount;
-use super::redirect_loop::RepeatedRedirects;
-use super::refusals::{Refusals, SlotScope, is_exec};
 use super::reroute::Reroute;
 use super::retry_order::ExpectedRetries;
 use super::self_redirect::Replacement;
@@ -59,7 +54,6 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub transaction: Option<QueuedTransaction>,
     pub watches: Option<Watches>,
     pub(super) watch_history: WatchHistory,
-    pub(super) retry_window: Cell<RetryWindow>,
     pub fence: Fence,
     pub tracking: Option<(Arc<Tracker>, TrackingMode)>,
     /// How many commands, the current one included, CLIENT CACHING still applies to.
@@ -75,10 +69,10 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub(super) reset_check_time: Time,
     /// A write that arrived before this time has waited, and must poll the socket before it executes.
     pub(super) last_wait_time: Cell<Time>,
-    pub(super) refusals: Refusals,
+    pub pipeline: PipelineState,
     pub operation_scope: Option<SlotScope>,
-    /// The cause of the current operation's error reply, unless that is a script's own.
-    pub(super) operation_error: Option<Box<CommandError>>,
+    /// Set if the current operation's reply is an error, and not a script's own.
+    pub(super) operation_outcome: Option<Box<Outcome>>,
     pub memory_account: Arc<MemoryAccount>,
     /// Set if the operation stopped before any write, and can start over once this is reserved.
     pub awaited_reply_bytes: Option<usize>,
@@ -89,16 +83,15 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub must_flush_messages: bool,
     /// Set if the current operation has deferred a message.
     pub(super) publication: Option<Arc<Publication>>,
-    pub(super) forwarding: Forwarding,
+    /// When the last EVAL was dispatched.
+    pub(super) last_eval_time: Time,
+    /// A tunnel has failed, so some requests that were consumed have no reply.
+    pub(super) has_lost_replies: bool,
     pub(super) reroute: Reroute,
     /// The last self-redirect, if it makes the client replace this connection.
     pub(super) replacement: Option<Box<Replacement>>,
     pub(super) expected_retries: Option<Box<ExpectedRetries>>,
-    pub(super) repeated_redirects: RepeatedRedirects,
-    /// A write got UNKNOWNOUTCOME since the last WAIT.
-    pub has_unknown_outcome: bool,
-    pub(super) executed_writes: ExecutedWrites,
-    pub(super) backlog: Backlog,
+    pub(super) redirect_loop: RedirectLoop,
 }
 
 impl SessionState {
@@ -111,7 +104,7 @@ impl SessionState {
 
     pub(super) fn new(worker: &'static Worker, client: Arc<Client>) -> Self {
         let metadata = worker.node.metadata.get_current();
-        let backlog = Backlog::new(client.creation_time);
+        let pipeline = PipelineState::new(client.creation_time);
         let mut state = Self {
             node: worker.node,
             worker,
@@ -120,7 +113,6 @@ impl SessionState {
                 client.clone(),
             )),
             awaited_reply_bytes: None,
-            retry_window: Cell::new(RetryWindow::new(client.creation_time)),
             client,
             user: metadata.users.get_default().clone(),
             metadata,
@@ -139,20 +131,18 @@ impl SessionState {
             start_time: Time(0),
             reset_check_time: Time(0),
             last_wait_time: Cell::new(Time(0)),
-            refusals: Refusals::default(),
+            pipeline,
             operation_scope: None,
-            operation_error: None,
+            operation_outcome: None,
             has_pending_commits: false,
             must_flush_messages: false,
             publication: None,
-            forwarding: Forwarding::default(),
+            last_eval_time: Time(0),
+            has_lost_replies: false,
             reroute: Reroute::default(),
             replacement: None,
             expected_retries: None,
-            repeated_redirects: RepeatedRedirects::default(),
-            has_unknown_outcome: false,
-            executed_writes: ExecutedWrites::default(),
-            backlog,
+            redirect_loop: RedirectLoop::default(),
         };
         state.reset_user();
         state
@@ -260,7 +250,7 @@ impl SessionState {
     /// The case of [`Self::acquire_slot`] that needs no wait and no error.
     #[inline]
     pub fn try_acquire_for_read(&self, slot: Slot) -> Option<LockedSlot> {
-        if self.refusals.contains(SlotScope::One(slot)) {
+        if self.pipeline.is_refused(SlotScope::One(slot)) {
             return None;
         }
         self.node.slots.try_admit(slot, Access::Read, self.arrival, &self.client.waker).ok()
@@ -334,30 +324,6 @@ impl SessionState {
         }
         if duration >= settings.latency_threshold {
             self.node.latency_monitor.record_command(spec, duration);
-        }
-    }
-
-    /// Writes the error of a command that was not executed. With `spec`, no later command may have
-    /// started, since the connection can be closed instead.
-    #[cold]
-    pub fn write_rejection(
-        &mut self,
-        spec: Option<&CommandSpec>,
-        error: &CommandError,
-        reply: &mut ReplyWriter,
-    ) {
-        let offset = reply.get_offset();
-        let chosen_error = self.choose_error(error);
-        if error.is_retryable()
-            && self.would_repeat_write(matches!(error, CommandError::Moved { .. }))
-            && self.record_withheld_error(spec.is_some_and(|spec| !is_exec(spec)))
-        {
-            return;
-        }
-        chosen_error.write_to(reply);
-        self.worker.statistics.record_error(&reply.buffer[offset..]);
-        if let Some(spec) = spec {
-            self.worker.statistics.commands[spec.index].rejection_count.add(1);
         }
     }
 

@@ -82,7 +82,7 @@ pub enum ShardSubscriber {
 }
 
 /// The behaviours of a client library, as far as they decide a reply.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClientProfile {
     pub pipeline_retry: PipelineRetry,
     /// `None` if the library follows MOVED in every use.

@@ -107,20 +107,20 @@ fn ioredis_6_is_not_redirected_to_the_same_node_over_tls() {
         stream.read_line(&mut reply).unwrap();
         reply
     };
-    let [mut new_client, mut old_client] = ["6.2.0", "5.11.1"].map(|version| {
+    let [mut client, mut other_client] = ["ioredis", "go-redis"].map(|library| {
         let mut stream = wait_for_value("the node listens", DEFAULT_TIMEOUT, &connect);
         wait_until("its slots return", DEFAULT_TIMEOUT, || {
             call(&mut stream, "EXISTS b") == ":0\r\n"
         });
-        call(&mut stream, "CLIENT SETINFO LIB-NAME ioredis");
-        call(&mut stream, &format!("CLIENT SETINFO LIB-VER {version}"));
+        call(&mut stream, &format!("CLIENT SETINFO LIB-NAME {library}"));
+        call(&mut stream, "CLIENT SETINFO LIB-VER 6.2.0");
         stream
     });
     cluster.kill(cluster.find_nodes(Role::Compute)[1]);
-    wait_until("version 5 is redirected", DEFAULT_TIMEOUT, || {
-        call(&mut old_client, "STRLEN b").starts_with("-MOVED")
+    wait_until("go-redis is redirected", DEFAULT_TIMEOUT, || {
+        call(&mut other_client, "STRLEN b").starts_with("-MOVED")
     });
-    assert_eq!(call(&mut new_client, "EXISTS b"), ":0\r\n");
+    assert_eq!(call(&mut client, "EXISTS b"), ":0\r\n");
 }
 
 #[test]

@@ -9,6 +9,7 @@ use futures_util::future::{BoxFuture, try_join_all};
 use tercet_commands::{CommandError, CommandResult};
 use tercet_data::MissingNames;
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
+use tercet_pipeline::WaitReason;
 
 use crate::commands::ServerContext;
 use crate::commands::script_host::HANDOFF_TIME_LIMIT;
@@ -261,7 +262,7 @@ impl ServerContext<'_> {
                 "A slot moved after another node answered this command; send it to all nodes again";
             return Err(CommandError::TryAgain(message.into()));
         }
-        self.session.check_connected_after_delay()
+        self.session.finish_wait(WaitReason::Metadata)
     }
 
     pub(super) async fn visit_each(
@@ -366,7 +367,7 @@ impl ServerContext<'_> {
                 let reads = reads.iter_mut().map(|read| residency.read_names(read, retention));
                 try_join_all(reads).await.map_err(|error| make_read_error(slot, &error))?;
                 traversal.read_time += start.elapsed();
-                self.session.check_connected_after_delay()?;
+                self.session.finish_wait(WaitReason::Fetch)?;
                 traversal.now = read_clocks();
             } else if traversal.charge_step(key_count) {
                 traversal.time_slice.yield_if_exhausted().await;

@@ -24,10 +24,10 @@ pub enum Policy {
     Transactions,
     /// Every request that a tunnel can carry.
     Everything,
-    /// Everything, until the client [has had SMIGRATED](crate::SentReports) and its pipeline has ended.
+    /// Everything, until the client [has had SMIGRATED](super::move_reports) and its pipeline has ended.
     /// A MOVED would fail node-redis's pipeline, and its commands in flight to a node without slots.
     UntilNotified,
-    /// What [may follow an executed write](crate::ExecutedWrites) in a pipeline, for a library that
+    /// What [may follow an executed write](crate::order::ExecutedWrites) in a pipeline, for a library that
     /// sends the whole of a partly redirected pipeline again.
     AfterWrite,
     /// Everything, while some reads get a MOVED that names this node, which can trigger a reload.

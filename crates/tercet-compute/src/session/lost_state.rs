@@ -1,0 +1,45 @@
+//! Replies to a client that has presumably lost its WATCH, or its connection to a slot's owner.
+
+use tercet_commands::{CommandError, CommandResult};
+use tercet_log::Slot;
+
+use super::SessionState;
+use crate::commands::make_abort_error;
+use crate::config::split_address;
+use crate::replication::read_time;
+
+impl SessionState {
+    pub fn record_watched_transaction(&mut self) {
+        self.watch_history.record_watched_transaction(self.start_time);
+    }
+
+    /// Call with `slot` locked, for a write transaction without WATCH.
+    pub fn admit_unwatched_transaction(&mut self, slot: Slot) -> CommandResult {
+        let (profile, service_start) =
+            (self.client.get_profile(), self.node.slots.get_service_start(slot));
+        if self.watch_history.admit_unwatched_transaction(profile, service_start) {
+            return Ok(());
+        }
+        let reason = "the slot has changed owner, so its WATCH may have been lost. Repeat both";
+        Err(make_abort_error(&reason.into()))
+    }
+
+    /// Call before a command for `slot` becomes an operation, or starts a pipeline with a MOVED.
+    #[inline]
+    pub(super) fn break_redirect_loop(&mut self, slot: Slot) -> CommandResult {
+        if self.node.slots.is_served(slot) || !self.client.get_profile().may_loop_on_redirects {
+            return Ok(());
+        }
+        self.find_replica_redirect(slot).map_or(Ok(()), |error| Err(self.refuse_slot(slot, error)))
+    }
+
+    fn find_replica_redirect(&mut self, slot: Slot) -> Option<CommandError> {
+        let (node, topology) = (self.node, self.node.get_routing_topology());
+        let id = node.find_owner(&topology, slot).filter(|&id| id != node.ownership.node_id)?;
+        let is_endless = self.redirect_loop.record_redirect(slot, id, read_time());
+        let owner =
+            Some(&topology.compute_nodes[&id]).filter(|owner| is_endless && !owner.is_down)?;
+        let host = split_address(&owner.address).0.into();
+        Some(CommandError::Moved { slot, host, port: owner.replica_port? })
+    }
+}
