@@ -88,6 +88,9 @@ impl PipelineState {
         slot: Option<Slot>,
     ) -> CommandResult {
         slot.inspect(|&slot| self.executed_writes.record_request(slot));
+        if matches!(spec.handler, Handler::Server(ServerCommand::Watch)) {
+            self.executed_writes.record_watch();
+        }
         if self.refusals.is_active() { self.apply_refusals(host, spec, slot) } else { Ok(()) }
     }
 

@@ -120,7 +120,8 @@ impl SessionState {
         if forwarding == Forwarding::RedirectToSelf
             && let Some(redirect) = self.try_make_self_redirect(slot, request, now)
         {
-            self.pipeline.record_self_redirect(now);
+            let (pipeline, host) = self.borrow_pipeline();
+            pipeline.record_self_redirect(&host, slot, &redirect, now);
             return Decision::Redirect(redirect);
         }
         let decision = (forwarding != Forwarding::Redirect).then(|| self.collect_pipeline(input));

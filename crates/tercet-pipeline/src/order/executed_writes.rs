@@ -56,6 +56,13 @@ impl ExecutedWrites {
         self.is_pipelined = false;
     }
 
+    /// Call for WATCH. Its caller awaits it before it writes, so after a round trip it starts a pipeline.
+    pub fn record_watch(&mut self) {
+        if !self.is_pipelined && matches!(self.phase, Phase::Forwardable | Phase::Unforwardable) {
+            self.phase = Phase::NoWrite;
+        }
+    }
+
     /// Whether the client could repeat a write together with its current request.
     #[inline]
     pub fn may_be_repeated(&self, profile: &ClientProfile) -> bool {

@@ -22,6 +22,8 @@ pub const MAX_HOP_COUNT: u8 = 3;
 /// A client has repeated a redirected command within this time.
 const RETRY_DURATION: Duration = Duration::from_secs(1);
 const REDIRECT_INTERVAL: Duration = Duration::from_secs(1);
+/// The replies are withheld for each self-redirect, so one that has no effect is repeated less often.
+const MAX_SELF_REDIRECT_INTERVAL: Duration = Duration::from_secs(32);
 /// A tool has inspected the keys of a SCAN reply within this time.
 const INSPECTION_DURATION: Duration = Duration::from_secs(5);
 
@@ -62,6 +64,8 @@ pub(crate) struct RouteState {
     /// The topology version at the last redirect inside a pipeline. ioredis 5 does not reload its map
     /// on one, so another would only fail more commands.
     overdue_redirect_version: Option<u64>,
+    /// The topology version at the last self-redirect, and the time that the next one leaves for it.
+    self_redirect_backoff: Option<(u64, Duration)>,
     /// A request of the current pipeline was forwarded, so a MOVED would leave it applied in part.
     pub is_pipeline_forwarded: bool,
     /// Only `is_pipeline_forwarded` has prevented a redirect.
@@ -80,6 +84,7 @@ impl RouteState {
             last_redirect_time: Time(0),
             last_forwarding_time: Time(0),
             overdue_redirect_version: None,
+            self_redirect_backoff: None,
             is_pipeline_forwarded: false,
             is_redirect_due: false,
         }
@@ -116,6 +121,11 @@ impl RouteState {
             self.last_redirect_time = now;
         }
         now > self.last_redirect_time + REDIRECT_INTERVAL
+    }
+
+    fn get_self_redirect_interval(&self, version: u64) -> Duration {
+        let backoff = self.self_redirect_backoff.filter(|backoff| backoff.0 == version);
+        backoff.map_or(REDIRECT_INTERVAL, |backoff| backoff.1)
     }
 
     /// For [`Policy::MultiSlotPipelines`]. `is_retried` says that the client would follow a redirect.
@@ -319,7 +329,11 @@ impl PipelineState {
             Some(Policy::AllWithSelfRedirects)
                 if is_first
                     && spec.is_pure_read()
-                    && now > self.route.last_redirect_time + REDIRECT_INTERVAL
+                    && now
+                        > self.route.last_redirect_time
+                            + self
+                                .route
+                                .get_self_redirect_interval(host.get_topology_version())
                     && later_slots.all(|other| other.is_some_and(|other| other != slot)) =>
             {
                 return Forwarding::RedirectToSelf;
@@ -374,8 +388,21 @@ impl PipelineState {
         self.route.record_redirect(slot, now);
     }
 
-    pub fn record_self_redirect(&mut self, now: Time) {
-        self.route.last_redirect_time = now;
+    /// Call if the current read gets `redirect`, which names this node. The library repeats it at once,
+    /// behind its requests in flight. So those are refused too, and all wait for the pipeline's end.
+    pub fn record_self_redirect(
+        &mut self,
+        host: &impl Host,
+        slot: Slot,
+        redirect: &CommandError,
+        now: Time,
+    ) {
+        self.refusals.record_error(SlotScope::One(slot), redirect);
+        self.refusals.must_withhold_redirect = true;
+        let (route, version) = (&mut self.route, host.get_topology_version());
+        let interval =
+            MAX_SELF_REDIRECT_INTERVAL.min(2 * route.get_self_redirect_interval(version));
+        (route.last_redirect_time, route.self_redirect_backoff) = (now, Some((version, interval)));
     }
 
     /// Call if `error` is the reply to a blocking command.

@@ -174,6 +174,7 @@ test_libraries! {
     ioredis: IOREDIS,
     jedis: JEDIS,
     lettuce: LETTUCE,
+    lettuce_6: LETTUCE_6,
     node_redis: NODE_REDIS,
     node_redis_4: NODE_REDIS_4,
     redis_py: REDIS_PY,
@@ -243,10 +244,4 @@ fn known_issue_redis_rb_repeats_a_write_behind_a_redirect_for_another_slot() {
         matches!(violation, Violation::Repeated(_) | Violation::WrongOutcome(_)),
         "{violation:?}"
     );
-}
-
-#[test]
-fn known_issue_lettuce_6_repeats_a_read_behind_a_later_write() {
-    let violation = Scenario::new(LETTUCE_6).expect_violation();
-    assert!(matches!(violation, Violation::Reordered(_)), "{violation:?}");
 }

@@ -469,8 +469,9 @@ impl Session {
                 return self.reject_request(cluster, request, &cause);
             }
             Forwarding::RedirectToSelf => {
-                self.pipeline.record_self_redirect(now);
-                return self.reject_request(cluster, request, &make_redirect(slot, self.node));
+                let redirect = make_redirect(slot, self.node);
+                self.pipeline.record_self_redirect(&host, slot, &redirect, now);
+                return self.reject_request(cluster, request, &redirect);
             }
         }
         let owner = cluster.find_known_owner(self.node, slot).unwrap();

@@ -1,5 +1,7 @@
 //! No error makes a library repeat a write that was executed, or may have been.
 
+use std::time::{Duration, Instant};
+
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_for_value};
 
 use crate::support::{Client, drain_owner, start_single_node};
@@ -116,4 +118,36 @@ fn unconfirmed_read_behind_a_committed_write_is_not_retryable_for_redis_rs() {
         was_executed.then_some(reply)
     });
     assert!(format!("{error:?}").starts_with("-ERR The command was not executed"), "{error:?}");
+}
+
+/// A WATCH cannot be forwarded, so each planned move would fail a compare-and-set otherwise.
+#[test]
+fn watch_after_a_round_trip_is_redirected_for_redis_rs() {
+    let cluster = Cluster::start();
+    let [mut client, mut pipelining_client] =
+        [(); 2].map(|()| Client::connect_to_owner(&cluster, "a").set_library("redis-rs", "1.8"));
+    client.assert_replies("INCR a", "1");
+    pipelining_client.assert_replies("INCR a", "2");
+    drain_owner(&cluster, "a");
+    client.assert_replies("WATCH a", "-MOVED...");
+    pipelining_client.assert_replies("INCR a\nWATCH a", "3 | -ERR The command was not executed...");
+}
+
+/// Lettuce repeats a redirected command at once, behind those that it has sent meanwhile.
+#[test]
+fn write_behind_a_self_redirected_read_of_lettuce_6_is_redirected_with_it() {
+    let cluster = Cluster::start();
+    let (mut client, replies) = wait_for_value("a short gap", DEFAULT_TIMEOUT, || {
+        let mut client = Client::connect_to_owner(&cluster, "a").set_library("Lettuce", "6.3.2");
+        let start = Instant::now();
+        client.send("EXISTS b");
+        std::thread::sleep(Duration::from_millis(5));
+        client.send("SET b 1");
+        let is_gap_short = start.elapsed() < Duration::from_millis(40);
+        let replies = [client.receive(), client.receive()];
+        // Both are forwarded if they are read together.
+        (is_gap_short && replies[0].as_error().is_some()).then_some((client, replies))
+    });
+    assert_eq!(replies[1], replies[0]);
+    client.assert_replies("STRLEN {b}other\nINCR {b}other", "0 | 1");
 }
