@@ -102,6 +102,11 @@ fn format_2_backup_restores_at_each_time() {
 }
 
 #[test]
+fn format_3_backup_restores_at_each_time() {
+    check_fixture(&get_fixture_directory("format-3"));
+}
+
+#[test]
 fn format_1_backup_restores_a_time_before_a_damaged_object() {
     let cluster = Cluster::builder().compute_nodes(1).start();
     let directory = cluster.directory().join("backups");
