@@ -11,38 +11,27 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
-use tercet_archive::{Item, LogRecord, Position};
+use tercet_archive::{LogRecord, Position};
 use tercet_cluster::{FOLLOW_LOG_VERSION, Topology};
 use tercet_log::message::{ReadItem, ReadOperation};
 use tercet_log::{Lsn, NodeId, Slot};
-use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
+use crate::batch_queue::{Batch, BatchReceiver, BatchSender, create_queue};
 use crate::probe::Probes;
 use crate::progress::{SlotProgress, Slots, Stall, Succession};
 use crate::round::STALL_TIMEOUT;
 use crate::source::ItemStream;
-use crate::{ItemSink, Positions, RoundOptions, Source};
+use crate::{Positions, RoundOptions, Source};
 
 /// The resolution of [`Batch::complete_time`]. A probe costs each storage node a look at each slot.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(200);
-const MESSAGE_BYTES: usize = 256 << 10;
-/// Beyond this, a consumer that does not receive stops the reads, and the storage nodes queue nothing.
-const MAX_QUEUED_MESSAGES: usize = 256;
-
-#[derive(Default)]
-pub struct Batch {
-    /// Each slot's records are consecutive, within and across batches. Slots have no order among them.
-    pub records: Vec<LogRecord>,
-    /// The batches up to this one have every write that was acknowledged before this time.
-    pub complete_time: Option<Instant>,
-}
 
 /// Dropping it ends the reads.
 pub struct Follower {
-    receiver: mpsc::Receiver<Batch>,
+    receiver: BatchReceiver,
     task: JoinSet<anyhow::Error>,
 }
 
@@ -50,20 +39,12 @@ impl Follower {
     /// Waits for records or a new `complete_time`, and returns all that has arrived. An error, such as a
     /// [`LogGap`](crate::LogGap), is final, and follows all records before it. Cancellation loses nothing.
     pub async fn receive_batch(&mut self) -> Result<Batch> {
-        let mut messages = Vec::new();
-        if self.receiver.recv_many(&mut messages, MAX_QUEUED_MESSAGES).await == 0 {
-            return Err(self
-                .task
-                .join_next()
-                .await
-                .context("the follower has already failed")??);
+        match self.receiver.receive_batch().await {
+            Some(batch) => Ok(batch),
+            None => {
+                Err(self.task.join_next().await.context("the follower has already failed")??)
+            }
         }
-        let mut batch = Batch::default();
-        for message in messages {
-            batch.records.extend(message.records);
-            batch.complete_time = message.complete_time.or(batch.complete_time);
-        }
-        Ok(batch)
     }
 }
 
@@ -74,7 +55,7 @@ impl Source {
         positions: BTreeMap<Slot, Position>,
         verifies_positions: bool,
     ) -> Follower {
-        let (sender, receiver) = mpsc::channel(MAX_QUEUED_MESSAGES);
+        let (sender, receiver) = create_queue();
         let positions =
             positions.into_iter().map(|(slot, position)| (slot, Some(position))).collect();
         let (following, mut task) = (Following { source: self.clone(), sender }, JoinSet::new());
@@ -86,49 +67,6 @@ impl Source {
     }
 }
 
-struct ChannelSink {
-    sender: mpsc::Sender<Batch>,
-    records: Vec<LogRecord>,
-    byte_count: usize,
-}
-
-impl ChannelSink {
-    async fn send_records(&mut self) -> Result<()> {
-        self.byte_count = 0;
-        send_batch(&self.sender, std::mem::take(&mut self.records), None).await
-    }
-}
-
-impl ItemSink for ChannelSink {
-    type Output = ();
-
-    async fn add_item(&mut self, item: Item) -> Result<()> {
-        let Item::Record(record) = item else { unreachable!("a follower takes no snapshot") };
-        self.byte_count += size_of::<LogRecord>() + record.effects.len();
-        self.records.push(record);
-        if self.byte_count >= MESSAGE_BYTES { self.send_records().await } else { Ok(()) }
-    }
-
-    async fn finish(mut self) -> Result<()> {
-        self.send_records().await
-    }
-}
-
-async fn send_batch(
-    sender: &mpsc::Sender<Batch>,
-    records: Vec<LogRecord>,
-    complete_time: Option<Instant>,
-) -> Result<()> {
-    if !records.is_empty() || complete_time.is_some() {
-        sender
-            .send(Batch { records, complete_time })
-            .await
-            .ok()
-            .context("the follower was dropped")?;
-    }
-    Ok(())
-}
-
 /// The end of each slot's acknowledged records, as of a time.
 struct Target {
     time: Instant,
@@ -138,7 +76,7 @@ struct Target {
 
 struct Following {
     source: Source,
-    sender: mpsc::Sender<Batch>,
+    sender: BatchSender,
 }
 
 impl Following {
@@ -153,13 +91,12 @@ impl Following {
             reads_complete_slots: true,
             ..RoundOptions::default()
         };
-        let create_sink =
-            || ChannelSink { sender: self.sender.clone(), records: Vec::new(), byte_count: 0 };
+        let create_sink = || self.sender.create_sink();
         loop {
             let start_time = Instant::now();
             positions = self.source.read_slots(&positions, &options, create_sink).await?.positions;
             options.verifies_positions = false;
-            send_batch(&self.sender, Vec::new(), Some(start_time)).await?;
+            self.sender.send_batch(Vec::new(), Some(start_time)).await?;
             let topology = self.source.controller.get_topology();
             if topology.get_cluster_version() >= FOLLOW_LOG_VERSION {
                 let start_slot = |(&slot, &position)| (slot, SlotProgress::new(position));
@@ -236,7 +173,7 @@ impl Following {
                 target.lsns.is_empty()
             };
             let complete_time = target.take_if(is_reached).map(|target| target.time);
-            send_batch(&self.sender, records, complete_time).await?;
+            self.sender.send_batch(records, complete_time).await?;
             result?;
         }
     }

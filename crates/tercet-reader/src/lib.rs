@@ -13,6 +13,7 @@
 
 #![forbid(unsafe_code)]
 
+mod batch_queue;
 mod clock;
 mod copier;
 mod cut;
@@ -25,9 +26,10 @@ mod round;
 mod source;
 mod tail;
 
+pub use batch_queue::Batch;
 pub use clock::{MAX_DIFFERENCE_MS, estimate_time_ms};
 pub use cut::Cut;
-pub use follower::{Batch, Follower};
+pub use follower::Follower;
 pub use named_position::NamedPosition;
 pub use round::{ItemSink, LogGap, Positions, Round, RoundOptions};
 pub use source::Source;

@@ -15,6 +15,8 @@ use super::writer::TargetSink;
 
 /// Before the next attempt to follow, while a slot needs a new copy.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// Each slot of a batch costs the target a script call, so batches every 10 ms take far more of its CPU time.
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(200);
 /// Finds the writes that the target has lost in slots that get no further ones.
 const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Each translates and writes a part of the slots.
@@ -50,7 +52,12 @@ impl Export<'_> {
             return Ok(requests.recv().now_or_never().is_some());
         };
         let mut marker_check_time = Instant::now() + MARKER_CHECK_INTERVAL;
+        let mut batch_time = Instant::now();
         while !self.writer.has_unknown_marker() {
+            let receive_batch = async {
+                sleep_until(batch_time).await;
+                follower.receive_batch().await
+            };
             tokio::select! {
                 biased;
                 _ = requests.recv() => return Ok(true),
@@ -60,9 +67,12 @@ impl Export<'_> {
                     }
                     marker_check_time = Instant::now() + MARKER_CHECK_INTERVAL;
                 }
-                result = follower.receive_batch() => match result {
+                result = receive_batch => match result {
                     Err(error) if error.is::<LogGap>() => break,
-                    result => self.apply_batch(result?).await?,
+                    result => {
+                        batch_time = Instant::now() + MIN_BATCH_INTERVAL;
+                        self.apply_batch(result?).await?;
+                    }
                 },
             }
         }
