@@ -312,7 +312,7 @@ impl Experiment {
             builder = builder.binary(binary);
         }
         TercetCluster::start(&TercetConfig {
-            builder,
+            builder: builder.separate_hosts(),
             schedule: &self.faults,
             zone_round_trip: self.zone_round_trip,
             is_proxy_busy_polling: !self.load.no_busy_poll,

@@ -74,6 +74,7 @@ pub fn run_scenario(
     binary: Option<&Path>,
 ) -> anyhow::Result<RunResult> {
     let mut builder = Cluster::builder()
+        .separate_hosts()
         .compute_nodes(scenario.compute_node_count)
         .storage_nodes(scenario.storage_node_count);
     for (name, value) in NODE_SETTINGS

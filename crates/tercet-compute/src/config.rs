@@ -73,7 +73,7 @@ impl ComputeConfig {
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct OwnershipConfig {
-    /// How reads are shown to be current; lease saves their round trip to another zone, but assumes that clocks never stop
+    /// How reads are shown to be current; docs/guarantees.md states what each mode assumes of clocks
     #[arg(long, value_enum, default_value_t)]
     pub read_mode: ReadMode,
 
@@ -102,8 +102,10 @@ pub enum ReadMode {
     /// Answer at once while a lease holds; stale if a pause stops this node's clocks, or their rates are off by over 5%
     Lease,
     /// Confirm each batch of replies with two storage nodes; assumes nothing about clocks
-    #[default]
     Quorum,
+    /// Confirm them with the storage node in this zone if its --host differs and its clock agrees, and otherwise as quorum does
+    #[default]
+    Zone,
 }
 
 /// Splits a validated `HOST:PORT`. Redis writes IPv6 hosts without brackets.

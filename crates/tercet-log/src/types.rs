@@ -59,6 +59,14 @@ define_identifier! {
     HostId(u64)
 }
 
+impl HostId {
+    /// Ignores case, as host names do. A collision only makes two machines count as one.
+    pub fn from_name(name: &str) -> Self {
+        let name = name.to_ascii_lowercase();
+        Self(crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, name.as_bytes()))
+    }
+}
+
 /// A non-empty range of valid slots, both ends included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "(Slot, Slot)", into = "(Slot, Slot)")]

@@ -23,6 +23,10 @@ pub struct NodeConfig {
     #[arg(long, value_parser = parse_zone)]
     pub zone: String,
 
+    /// Name of the physical machine; nodes that a hypervisor can pause together must have the same one [default: unknown, so reads are confirmed in another zone]
+    #[arg(long, value_name = "NAME", value_parser = parse_host)]
+    pub host: Option<String>,
+
     /// Address to listen on
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub listen: String,
@@ -98,6 +102,13 @@ pub fn parse_address(text: &str) -> Result<String, String> {
         return Err("expected HOST:PORT, such as 127.0.0.1:6379".to_owned());
     }
     Ok(format!("{host}:{port}"))
+}
+
+fn parse_host(text: &str) -> Result<String, String> {
+    if !(1..=255).contains(&text.len()) || !text.chars().all(|c| c.is_ascii_graphic()) {
+        return Err("expected 1 to 255 ASCII characters without spaces".to_owned());
+    }
+    Ok(text.to_owned())
 }
 
 fn parse_zone(text: &str) -> Result<String, String> {

@@ -53,6 +53,7 @@ pub struct Host {
     pub latency_deadline: Time,
     /// The speed of the monotonic clock, in 1/1024 of real time.
     pub clock_rate: u64,
+    pub monotonic_offset: Duration,
     pub wall_clock_offset_ms: u64,
     /// For how long both clocks stop in all, up to `freeze_deadline`.
     pub frozen_duration: Duration,
@@ -83,7 +84,7 @@ impl Context {
 
     pub fn read_clock(&self, host: HostId) -> Time {
         let running_ns = self.get_running_time(host).as_nanos() as u64;
-        Time(running_ns * self.hosts[host].clock_rate / 1024) + Duration::from_secs(host as u64 + 1)
+        Time(running_ns * self.hosts[host].clock_rate / 1024) + self.hosts[host].monotonic_offset
     }
 
     pub fn read_clocks(&self, host: HostId) -> ClockReading {

@@ -53,6 +53,7 @@ impl Simulation {
                 2 if config.has_clock_drift => 1048,
                 _ => 1024,
             },
+            monotonic_offset: Duration::from_secs(host as u64 + 1),
             wall_clock_offset_ms: 30_000,
             frozen_duration: Duration::ZERO,
             freeze_deadline: Time(0),

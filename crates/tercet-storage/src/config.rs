@@ -75,6 +75,7 @@ impl StorageConfig {
         let defaults = EngineConfig::default();
         let memtable_bytes = self.memtable_size.as_u64();
         NodeOptions {
+            host: self.node.host.as_deref().map(tercet_log::HostId::from_name),
             engine: EngineConfig {
                 checkpoint_min_tail_bytes: self.checkpoint_min_tail.as_u64(),
                 memtable_bytes,

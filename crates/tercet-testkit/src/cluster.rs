@@ -54,6 +54,14 @@ impl Node {
         response
     }
 
+    /// Returns the value of the integer metric `name`, which has no labels.
+    pub fn read_metric(&self, name: &str) -> u64 {
+        let text = self.fetch_path("/metrics");
+        let value =
+            text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok());
+        value.unwrap_or_else(|| panic!("{name} is not an integer metric"))
+    }
+
     /// Sets `flag` in `argv`, for the next start.
     pub fn set_flag(&mut self, flag: &str, value: impl ToString) {
         match self.argv.iter().position(|argument| argument == flag) {
@@ -119,6 +127,7 @@ pub struct ClusterBuilder {
     thread_count: usize,
     environment: Vec<(String, String)>,
     binary: Option<PathBuf>,
+    has_separate_hosts: bool,
 }
 
 impl ClusterBuilder {
@@ -141,6 +150,13 @@ impl ClusterBuilder {
     /// Sets a variable, such as `TERCET_MAX_MEMORY`, for every node and admin command.
     pub fn env(mut self, name: &str, value: impl ToString) -> Self {
         self.environment.push((name.to_owned(), value.to_string()));
+        self
+    }
+
+    /// Gives each node its own `--host` from its first restart on, since `tercet dev` sets none. It
+    /// uses the variable, which releases without that flag ignore.
+    pub fn separate_hosts(mut self) -> Self {
+        self.has_separate_hosts = true;
         self
     }
 
@@ -212,6 +228,7 @@ impl Cluster {
             thread_count: 2,
             environment: Vec::new(),
             binary: None,
+            has_separate_hosts: false,
         }
     }
 
@@ -349,6 +366,10 @@ impl Cluster {
         self.spawn_node(index);
     }
 
+    pub fn has_separate_hosts(&self) -> bool {
+        self.settings.has_separate_hosts
+    }
+
     /// Starts one more compute or storage node in `zone`. Does not wait for readiness.
     pub fn add_node(&mut self, role: Role, zone: &str) -> NodeIndex {
         let index = self.nodes.len();
@@ -415,6 +436,7 @@ impl Cluster {
         let argv = &self.nodes[index].argv;
         let mut command = self.build_base_command(Path::new(&argv[0]));
         let name = self.get_node_name(index);
+        command.envs(self.has_separate_hosts().then_some(("TERCET_HOST", &name)));
         self.nodes[index].pid = self.processes.spawn(command.args(&argv[1..]), &name);
     }
 

@@ -66,7 +66,7 @@ impl TercetCluster {
         let needs_proxy = !config.zone_round_trip.is_zero()
             || config.schedule.iter().any(|fault| fault.kind.needs_proxy());
         let needs_loop_disks = config.schedule.iter().any(|fault| fault.kind.needs_loop_disks());
-        if needs_proxy || needs_loop_disks {
+        if needs_proxy || needs_loop_disks || testbed.cluster.has_separate_hosts() {
             // `tercet dev` has no such options, so its command lines are edited and run afresh.
             let all_nodes: Vec<_> = (0..testbed.get_nodes().len()).collect();
             testbed.inject_fault(

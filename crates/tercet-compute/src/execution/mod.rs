@@ -514,7 +514,7 @@ impl Execution {
         let has_effect = is_write || self.messages.iter().any(Message::is_from_client);
         if !self.messages.is_empty() {
             let log = self.locked_slot.as_ref().map(|locked| &locked.log);
-            let (node, confirmation) = (self.worker.node, self.find_confirmation());
+            let (node, confirmation) = (self.worker.node, self.start_confirmation());
             let messages = std::mem::take(&mut self.messages);
             node.outbox.publish_after_commit(&node.bus, log, confirmation, messages);
         }
@@ -566,7 +566,7 @@ impl Execution {
         let log = &self.locked_slot.as_ref()?.log;
         let is_committed = self.uses_committed_view || log.last_lsn() <= log.commit_lsn();
         let lsn = if is_committed { 0 } else { log.last_lsn() };
-        let confirmation = confirmation.or_else(|| self.find_confirmation());
+        let confirmation = confirmation.or_else(|| self.start_confirmation());
         (!is_committed || confirmation.is_some()).then(|| CommitDependency {
             log: log.clone(),
             lsn,
@@ -576,8 +576,10 @@ impl Execution {
     }
 
     #[inline]
-    fn find_confirmation(&self) -> Option<Confirmation> {
-        let arrival = self.locked_slot.as_ref()?.unconfirmed_arrival?;
+    fn start_confirmation(&self) -> Option<Confirmation> {
+        let slot = self.locked_slot.as_ref()?;
+        let arrival = slot.unconfirmed_arrival?;
+        slot.log.request_confirmation(arrival);
         Some(Confirmation { arrival, start_time: read_time(), deadline_offset: None })
     }
 
@@ -586,7 +588,7 @@ impl Execution {
         if !std::mem::take(&mut self.has_relative_deadline) {
             return None;
         }
-        let Confirmation { arrival, start_time, .. } = self.find_confirmation()?;
+        let Confirmation { arrival, start_time, .. } = self.start_confirmation()?;
         // A stall that the commit survives must not fail the confirmation.
         let start_time = start_time + COMMIT_TIMEOUT;
         Some(Confirmation { arrival, start_time, deadline_offset: self.clock_offset })

@@ -82,8 +82,7 @@ pub async fn start(
     let identity = (node_id, incarnation);
     let (replicator, claim_events) =
         Replicator::start(network.clone(), identity, config, &event_loops)?;
-    let help = "Times that a connection's reads waited because a lease had lapsed";
-    registry.register("lease_waits", help, replicator.get_lease_wait_counter());
+    replicator.register_metrics(registry);
     let is_saturated = Arc::new(AtomicBool::new(false));
     let clients = (network, controller.clone());
     let (residency, demands) =

@@ -2,163 +2,31 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
-use std::task::{Poll, Waker};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::task::Waker;
 use std::time::Duration;
 use std::{io, mem};
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tercet_log::lease_holder::{
-    CLOCK_READING_TIMEOUT, Channel, ClockOffset, ClockReading, LeaseHolder, LeaseId, LeaseStatus,
-    ReadMode,
+    CLOCK_READING_TIMEOUT, Channel, ClockReading, LeaseHolder, LeaseId, PROBE_INTERVAL, ReadMode,
 };
 use tercet_log::message::{Hello, LeaseGrant, LeaseRequest};
 use tercet_log::writer::Claim;
-use tercet_log::{
-    Epoch, LEASE_DURATION, LEASE_RENEWAL_INTERVAL, Lsn, NodeId, REPLICA_COUNT, RecordHeader,
-    SlotRange, Time,
-};
+use tercet_log::{Epoch, LEASE_DURATION, LEASE_RENEWAL_INTERVAL, Lsn, NodeId, SlotRange, Time};
 use tercet_net::{Connection, Receiver, Sender};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::appender::Appender;
+use super::confirmations::{ConfirmationSender, RoundTimer, RoundTrigger};
+use super::shared_lease::SharedLease;
 use super::storage_time::STORAGE_CLOCKS;
 use super::{SlotLog, read_clocks, read_time};
 
-const MIN_PROBE_DELAY: Duration = Duration::from_millis(10);
 const GRANT_POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// Resolves to time 0, at which nothing has expired.
-const UNKNOWN_CLOCK_OFFSET_MS: i64 = i64::MIN / 2;
-
-/// The lease of one claim.
-pub(super) struct SharedLease {
-    /// When the last renewal that a quorum granted was sent; 0 before the first.
-    renewal_monotonic_ns: AtomicU64,
-    renewal_wall_clock_ms: AtomicU64,
-    confirmed_ns: AtomicU64,
-    /// The bounds of the replicas' median clock, which are known from the first renewal on.
-    min_clock_offset_ms: AtomicI64,
-    max_clock_offset_ms: AtomicI64,
-    validity_waiters: Mutex<Vec<Waker>>,
-    confirmation_waiters: Mutex<Vec<Waker>>,
-    renewal_triggers: [Arc<Notify>; REPLICA_COUNT],
-}
-
-impl SharedLease {
-    fn new(status: LeaseStatus, renewal_triggers: [Arc<Notify>; REPLICA_COUNT]) -> Self {
-        Self {
-            confirmed_ns: AtomicU64::new(status.confirmed_time.0),
-            renewal_monotonic_ns: AtomicU64::new(0),
-            renewal_wall_clock_ms: AtomicU64::new(0),
-            min_clock_offset_ms: AtomicI64::new(UNKNOWN_CLOCK_OFFSET_MS),
-            max_clock_offset_ms: AtomicI64::new(UNKNOWN_CLOCK_OFFSET_MS),
-            validity_waiters: Mutex::default(),
-            confirmation_waiters: Mutex::default(),
-            renewal_triggers,
-        }
-    }
-
-    pub fn poll_validity(&self, arrival: ClockReading, waker: &Waker) -> Poll<()> {
-        self.poll_renewal(&self.validity_waiters, waker, || self.covers(arrival))
-    }
-
-    pub fn poll_confirmation(&self, arrival: Time, waker: &Waker) -> Poll<()> {
-        self.poll_renewal(&self.confirmation_waiters, waker, || !self.needs_confirmation(arrival))
-    }
-
-    /// [`Self::poll_validity`] and [`Self::poll_confirmation`] together.
-    pub fn poll_ownership(&self, arrival: ClockReading, waker: &Waker) -> Poll<()> {
-        self.poll_renewal(&self.confirmation_waiters, waker, || self.proves_ownership(arrival))
-    }
-
-    pub fn proves_ownership(&self, arrival: ClockReading) -> bool {
-        self.covers(arrival) && !self.needs_confirmation(arrival.monotonic)
-    }
-
-    /// A pause can stop every local clock, and then only a later round trip reveals it.
-    #[inline]
-    pub fn needs_confirmation(&self, arrival: Time) -> bool {
-        !LeaseStatus { confirmed_time: self.get_confirmed_time(), ..LeaseStatus::default() }
-            .confirms(arrival)
-    }
-
-    #[inline]
-    pub fn get_confirmed_time(&self) -> Time {
-        Time(self.confirmed_ns.load(Acquire))
-    }
-
-    #[inline]
-    pub fn get_renewal_time(&self) -> Time {
-        Time(self.renewal_monotonic_ns.load(Acquire))
-    }
-
-    #[inline]
-    fn poll_renewal(
-        &self,
-        waiters: &Mutex<Vec<Waker>>,
-        waker: &Waker,
-        is_ready: impl Fn() -> bool,
-    ) -> Poll<()> {
-        if is_ready() {
-            return Poll::Ready(());
-        }
-        let mut waiters = waiters.lock();
-        if is_ready() {
-            return Poll::Ready(());
-        }
-        if waiters.is_empty() {
-            self.request_renewal();
-        }
-        if !waiters.last().is_some_and(|last| last.will_wake(waker)) {
-            waiters.push(waker.clone());
-        }
-        Poll::Pending
-    }
-
-    pub fn resolve_wall_clock_ms(&self, now: ClockReading) -> u64 {
-        now.resolve_wall_clock_ms(self.min_clock_offset_ms.load(Relaxed))
-    }
-
-    pub fn get_clock_offset(&self) -> ClockOffset {
-        ClockOffset {
-            min_ms: self.min_clock_offset_ms.load(Relaxed),
-            max_ms: self.max_clock_offset_ms.load(Relaxed),
-        }
-    }
-
-    #[inline]
-    pub fn compute_timestamp_ms(&self, now: ClockReading) -> u64 {
-        let offset = self.get_clock_offset();
-        if offset.is_disputed() {
-            return RecordHeader::DISPUTED_TIMESTAMP_MS;
-        }
-        offset.compute_timestamp_ms(now)
-    }
-
-    pub fn get_clock_uncertainty_ms(&self, now: ClockReading) -> u64 {
-        let latest_ms = now.resolve_wall_clock_ms(self.max_clock_offset_ms.load(Relaxed));
-        latest_ms.saturating_sub(self.resolve_wall_clock_ms(now))
-    }
-
-    pub fn take_waiters(&self) -> impl Iterator<Item = Waker> {
-        let lists = [&self.validity_waiters, &self.confirmation_waiters];
-        lists.map(|waiters| mem::take(&mut *waiters.lock())).into_iter().flatten()
-    }
-
-    pub fn request_renewal(&self) {
-        self.renewal_triggers.iter().for_each(|trigger| trigger.notify_one());
-    }
-
-    pub fn covers(&self, arrival: ClockReading) -> bool {
-        let monotonic = self.get_renewal_time();
-        let renewal =
-            ClockReading { monotonic, wall_clock_ms: self.renewal_wall_clock_ms.load(Relaxed) };
-        LeaseStatus { renewal, ..LeaseStatus::default() }.covers(arrival)
-    }
-}
 
 pub(super) struct Leases {
     appender: Arc<Appender>,
@@ -166,16 +34,21 @@ pub(super) struct Leases {
     pub is_suspended: AtomicBool,
     pub grant_count: AtomicU64,
     pub wait_count: Counter,
-    /// Has the latest renewal of any claim.
+    /// The renewals that reads have sent to other zones, and within this one.
+    pub confirmation_counts: [Counter; 2],
+    /// Has the latest renewal and confirmation of any claim.
     pub latest_lease: SharedLease,
-    state: Mutex<State>,
+    /// Makes every link send a periodic renewal now.
+    renewal_trigger: Arc<Notify>,
+    pub round_trigger: Arc<RoundTrigger>,
+    pub state: Mutex<State>,
 }
 
-#[derive(Default)]
-struct State {
-    holder: LeaseHolder,
-    leases: BTreeMap<LeaseId, Arc<SharedLease>>,
-    links: BTreeMap<NodeId, Link>,
+pub(super) struct State {
+    pub holder: LeaseHolder,
+    pub leases: BTreeMap<LeaseId, Arc<SharedLease>>,
+    pub links: BTreeMap<NodeId, Link>,
+    pub round_timer: RoundTimer,
     misdated_lsns: BTreeMap<LeaseId, MisdatedLsns>,
 }
 
@@ -197,8 +70,11 @@ impl MisdatedLsns {
 }
 
 #[derive(Default)]
-struct Link {
-    trigger: Arc<Notify>,
+pub(super) struct Link {
+    pub is_local: bool,
+    pub confirmation_sender: Option<Arc<ConfirmationSender>>,
+    /// Sends a periodic renewal now. The remaining fields are about those renewals.
+    pub trigger: Arc<Notify>,
     /// `None` while disconnected. A lost release only makes the next owner wait.
     releases: Option<Vec<LeaseRequest>>,
     round_trip: Option<Duration>,
@@ -213,23 +89,42 @@ impl Link {
 }
 
 impl Leases {
-    pub fn new(read_mode: ReadMode, appender: Arc<Appender>) -> Self {
-        let holder = LeaseHolder::new(read_mode);
-        Self {
+    pub fn new(read_mode: ReadMode, appender: Arc<Appender>) -> io::Result<Self> {
+        let (holder, round_timer) = (LeaseHolder::new(read_mode), RoundTimer::new()?);
+        let (leases, links, misdated_lsns) = Default::default();
+        let (renewal_trigger, round_trigger): (Arc<Notify>, Arc<RoundTrigger>) = Default::default();
+        let confirmed_time = holder.get_initial_status().confirmed_time;
+        Ok(Self {
             appender,
             is_suspended: AtomicBool::new(false),
             grant_count: AtomicU64::new(0),
             wait_count: Counter::default(),
-            latest_lease: SharedLease::new(holder.get_initial_status(), Default::default()),
-            state: Mutex::new(State { holder, ..State::default() }),
-        }
+            confirmation_counts: Default::default(),
+            latest_lease: SharedLease::new(
+                confirmed_time,
+                vec![renewal_trigger.clone()],
+                round_trigger.clone(),
+            ),
+            renewal_trigger,
+            round_trigger,
+            state: Mutex::new(State { holder, leases, links, round_timer, misdated_lsns }),
+        })
+    }
+
+    /// Records whether `node` is in this node's zone.
+    pub fn set_local(&self, node: NodeId, is_local: bool) {
+        let mut state = self.state.lock();
+        state.holder.set_local(node, is_local);
+        state.links.entry(node).or_default().is_local = is_local;
     }
 
     pub fn add_claim(&self, claim: &Claim) -> Arc<SharedLease> {
         let mut state = self.state.lock();
         let triggers =
             claim.replicas.map(|node| state.links.entry(node).or_default().trigger.clone());
-        let lease = Arc::new(SharedLease::new(state.holder.get_initial_status(), triggers));
+        let confirmed_time = state.holder.get_initial_status().confirmed_time;
+        let lease =
+            Arc::new(SharedLease::new(confirmed_time, triggers.into(), self.round_trigger.clone()));
         let id = state.holder.add_claim(claim);
         state.leases.insert(id, lease.clone());
         lease
@@ -310,18 +205,25 @@ impl Leases {
 
     /// Wakes all waiters, so that those that have timed out do not accumulate without a quorum.
     pub fn wake_waiters(&self) {
-        let state = self.state.lock();
-        state.leases.values().for_each(|lease| self.wake_lease_waiters(lease));
-        self.wake_lease_waiters(&self.latest_lease);
+        let mut wakers = Vec::new();
+        for lease in self.state.lock().leases.values() {
+            self.wait_count.inc_by(lease.take_waiters(&mut wakers) as u64);
+        }
+        self.latest_lease.take_waiters(&mut wakers);
+        wakers.into_iter().for_each(Waker::wake);
+        // No round is sent while renewals are suspended.
+        self.round_trigger.request_round();
     }
 
-    /// Serves one lease connection until it fails.
+    /// Serves one periodic connection until it fails.
     pub async fn run_connection(&self, connection: Connection, hello: Hello) -> io::Result<()> {
         let Connection { mut sender, receiver } = connection;
         let node = hello.storage_node;
         sender.enqueue(&LeaseRequest::Hello(hello))?;
+        self.state.lock().holder.set_connected(node, Channel::Periodic, true);
         scopeguard::defer! {
             let mut state = self.state.lock();
+            state.holder.set_connected(node, Channel::Periodic, false);
             let link = state.links.entry(node).or_default();
             (link.releases, link.round_trip, link.unanswered_time) = (None, None, None);
         }
@@ -335,7 +237,7 @@ impl Leases {
 
     async fn forward_renewal_requests(&self) -> io::Result<()> {
         loop {
-            self.latest_lease.renewal_triggers[0].notified().await;
+            self.renewal_trigger.notified().await;
             self.renew_now();
         }
     }
@@ -368,7 +270,7 @@ impl Leases {
     /// renewal whose grant is late is followed by one more. Never returns if the grant arrives.
     async fn wait_for_late_grant(&self, node: NodeId, grants: &Notify) {
         let round_trip = self.state.lock().links[&node].round_trip.unwrap_or_default();
-        if timeout(MIN_PROBE_DELAY + 2 * round_trip, grants.notified()).await.is_ok() {
+        if timeout(PROBE_INTERVAL + 2 * round_trip, grants.notified()).await.is_ok() {
             std::future::pending().await
         }
     }
@@ -391,7 +293,7 @@ impl Leases {
         grants: &Notify,
     ) -> io::Result<()> {
         loop {
-            self.handle_grant(node, &receiver.receive().await?)?;
+            self.handle_grant((node, Channel::Periodic), &receiver.receive().await?)?;
             grants.notify_waiters();
         }
     }
@@ -401,16 +303,31 @@ impl Leases {
         self.state.lock().holder.record_boot_count(node, boot_count).map_err(io::Error::other)
     }
 
-    fn handle_grant(&self, node: NodeId, grant: &LeaseGrant) -> io::Result<()> {
+    pub fn handle_grant(&self, source: (NodeId, Channel), grant: &LeaseGrant) -> io::Result<()> {
+        let mut wakers = Vec::new();
+        let has_waiters = self.apply_grant(source, grant, &mut wakers)?;
+        wakers.into_iter().for_each(Waker::wake);
+        if has_waiters {
+            self.send_confirmation_round();
+        }
+        Ok(())
+    }
+
+    /// Returns whether requests still wait for a confirmation.
+    fn apply_grant(
+        &self,
+        source: (NodeId, Channel),
+        grant: &LeaseGrant,
+        wakers: &mut Vec<Waker>,
+    ) -> io::Result<bool> {
         self.grant_count.fetch_add(1, Relaxed);
-        let now = read_time();
+        let ((node, channel), now) = (source, read_time());
         let state = &mut *self.state.lock();
         state.holder.record_boot_count(node, grant.boot_count).map_err(io::Error::other)?;
-        let source = (node, Channel::Periodic);
         let outcome = state.holder.handle_grant(source, grant, &mut STORAGE_CLOCKS.lock(), now);
         self.appender.fence(&outcome.fenced_slots);
         let link = state.links.entry(node).or_default();
-        if outcome.round_trip.is_some() {
+        if channel == Channel::Periodic && outcome.round_trip.is_some() {
             (link.round_trip, link.unanswered_time) = (outcome.round_trip, None);
         }
         if outcome.has_clock_jump {
@@ -424,8 +341,7 @@ impl Leases {
         for (id, status) in outcome.changed_leases {
             let lease = &state.leases[&id];
             if let Some(offset) = status.clock_offset {
-                lease.min_clock_offset_ms.store(offset.min_ms, Relaxed);
-                lease.max_clock_offset_ms.store(offset.max_ms, Relaxed);
+                lease.publish_clock_offset(offset);
             }
             if outcome.jumped_leases.contains(&id) {
                 let logs = self.appender.collect_logs(&state.holder.list_slots(id));
@@ -435,45 +351,19 @@ impl Leases {
                     .misdated_lsns
                     .insert(id, MisdatedLsns { jump_time: now, lsns: lsns.collect() });
             }
-            self.publish_status(lease, &status);
-            self.publish_status(&self.latest_lease, &status);
+            self.wait_count.inc_by(lease.publish_status(&status, wakers) as u64);
+            self.latest_lease.publish_status(&status, wakers);
         }
-        Ok(())
-    }
-
-    fn publish_status(&self, lease: &SharedLease, status: &LeaseStatus) {
-        let is_renewed = status.renewal.monotonic > lease.get_renewal_time();
-        if is_renewed {
-            lease.renewal_wall_clock_ms.store(status.renewal.wall_clock_ms, Relaxed);
-            lease.renewal_monotonic_ns.store(status.renewal.monotonic.0, Release);
-        }
-        lease.confirmed_ns.fetch_max(status.confirmed_time.0, Release);
-        if is_renewed {
-            self.wake_lease_waiters(lease);
-        }
-    }
-
-    fn wake_lease_waiters(&self, lease: &SharedLease) {
-        let mut waiters = mem::take(&mut *lease.validity_waiters.lock());
-        // A connection registers again each time that it checks its timeout.
-        waiters.sort_unstable_by_key(Waker::data);
-        waiters.dedup_by_key(|waker| waker.data());
-        self.wait_count.inc_by(waiters.len() as u64);
-        waiters.into_iter().for_each(Waker::wake);
-        let waiters = mem::take(&mut *lease.confirmation_waiters.lock());
-        waiters.into_iter().for_each(Waker::wake);
+        let leases = state.leases.values().map(|lease| &**lease);
+        Ok(leases
+            .chain([&self.latest_lease])
+            .any(|lease| lease.find_unconfirmed_arrival().is_some()))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn nothing_has_expired_before_the_first_renewal() {
-        let lease = SharedLease::new(LeaseStatus::default(), Default::default());
-        assert_eq!(lease.resolve_wall_clock_ms(read_clocks()), 0);
-    }
 
     #[test]
     fn response_delay_grows_once_a_renewal_is_later_than_the_last_round_trip() {

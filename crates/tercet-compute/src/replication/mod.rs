@@ -3,7 +3,9 @@
 mod appender;
 mod batch_scheduler;
 mod capacity_gate;
+mod confirmations;
 mod leases;
+mod shared_lease;
 mod slot_log;
 mod staging;
 mod storage_time;
@@ -15,23 +17,24 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
 use tercet_cluster::Topology;
 pub use tercet_log::lease_holder::ClockReading;
 use tercet_log::lease_holder::ReadMode;
 use tercet_log::message::{HandoffNotice, Hello};
 pub use tercet_log::writer::SlotStatus;
 use tercet_log::writer::{Claim, OutgoingNotice};
-use tercet_log::{Epoch, Incarnation, LogPosition, NodeId, Slot, SlotRange, Time};
+use tercet_log::{Epoch, HostId, Incarnation, LogPosition, NodeId, Slot, SlotRange, Time};
 use tercet_net::threads::spawn_runtime;
 use tercet_net::{Network, Service, clock};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use self::appender::Appender;
 pub(crate) use self::batch_scheduler::{BatchScheduler, NextRound};
 pub use self::capacity_gate::NoQuorum;
+use self::confirmations::CONFIRMATION_CONNECTION_VERSION;
 use self::leases::Leases;
 pub use self::slot_log::{CommitError, Fenced, SlotLog};
 pub use self::storage_time::{read_storage_time_ms, read_timestamp_ms, track_controller_clocks};
@@ -81,20 +84,30 @@ pub enum ClaimEvent {
     Notice(HandoffNotice),
 }
 
+/// The connections to each storage node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum LinkKind {
+    Append,
+    PeriodicLease,
+    Confirmation,
+}
+
 /// What every link task needs.
 struct Shared {
     network: Network,
     node_id: NodeId,
     incarnation: Incarnation,
     appender: Arc<Appender>,
-    leases: Leases,
+    leases: Arc<Leases>,
 }
 
-/// Append connections run on the event loops of a small node, which saves wake-ups, and on a thread
-/// of their own on a large one. Lease connections always have their own thread, because a node
-/// whose renewals are delayed loses its slots.
+/// Append and confirmation connections run on the event loops of a small node, which saves wake-ups,
+/// and on a thread of their own on a large one. Periodic lease connections always have their own
+/// thread, because a node whose renewals are delayed loses its slots.
 pub struct Replicator {
     shared: Arc<Shared>,
+    zone: String,
+    read_mode: ReadMode,
     append_runtimes: Vec<Handle>,
     lease_runtime: Handle,
     /// `None` keeps the link closed.
@@ -119,15 +132,21 @@ impl Replicator {
         append_runtimes[0].spawn(appender.clone().forward_records());
         tokio::spawn(appender.clone().run_timer());
         let lease_runtime = spawn_runtime("leases")?;
-        let read_mode = match config.ownership.read_mode {
-            config::ReadMode::Lease => ReadMode::Lease,
-            config::ReadMode::Quorum => ReadMode::Quorum,
+        let read_mode = match (config.ownership.read_mode, &config.node.host) {
+            (config::ReadMode::Lease, _) => ReadMode::Lease,
+            (config::ReadMode::Zone, Some(host)) => {
+                ReadMode::Zone { host: HostId::from_name(host) }
+            }
+            (config::ReadMode::Zone | config::ReadMode::Quorum, _) => ReadMode::Quorum,
         };
-        let leases = Leases::new(read_mode, appender.clone());
+        let leases = Arc::new(Leases::new(read_mode, appender.clone())?);
+        leases.spawn_round_task(&append_runtimes[0])?;
         let shared = Arc::new(Shared { network, node_id, incarnation, appender, leases });
         Ok((
             Arc::new(Self {
                 shared,
+                zone: config.node.zone.clone(),
+                read_mode,
                 append_runtimes,
                 lease_runtime,
                 link_addresses: Mutex::default(),
@@ -144,6 +163,7 @@ impl Replicator {
         for (node, boot_count) in boot_counts {
             // A connection can name a boot before the topology does.
             _ = self.shared.leases.record_boot_count(node, boot_count);
+            self.shared.leases.set_local(node, topology.storage_nodes[&node].zone == self.zone);
         }
         let get_address = |&node| (node, topology.storage_nodes[&node].address.clone());
         let addresses = BTreeMap::from_iter(nodes.iter().map(get_address));
@@ -152,9 +172,12 @@ impl Replicator {
             let runtime = &self.append_runtimes[link_addresses.len() % self.append_runtimes.len()];
             link_addresses.entry(node).or_insert_with(|| {
                 let (sender, address) = watch::channel(None);
-                let shared = &self.shared;
-                runtime.spawn(shared.clone().run_link(node, Service::Append, address.clone()));
-                self.lease_runtime.spawn(shared.clone().run_link(node, Service::Lease, address));
+                let run_link = |kind| self.shared.clone().run_link(node, kind, address.clone());
+                runtime.spawn(run_link(LinkKind::Append));
+                self.lease_runtime.spawn(run_link(LinkKind::PeriodicLease));
+                if self.read_mode != ReadMode::Lease {
+                    self.append_runtimes[0].spawn(run_link(LinkKind::Confirmation));
+                }
                 sender
             });
         }
@@ -248,9 +271,15 @@ impl Replicator {
         self.shared.leases.grant_count.load(Relaxed)
     }
 
-    /// Counts the times that a connection's reads waited because a lease had lapsed.
-    pub fn get_lease_wait_counter(&self) -> Counter {
-        self.shared.leases.wait_count.clone()
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        let Leases { wait_count, confirmation_counts: [remote_count, local_count], .. } =
+            &*self.shared.leases;
+        let help = "Times that a connection's reads waited because a lease had lapsed";
+        registry.register("lease_waits", help, wait_count.clone());
+        let help = "Renewals sent within the zone to confirm reads";
+        registry.register("local_confirmations", help, local_count.clone());
+        let help = "Renewals sent to other zones to confirm reads";
+        registry.register("remote_confirmations", help, remote_count.clone());
     }
 
     pub fn collect_round_trips(&self) -> Vec<(NodeId, Duration)> {
@@ -267,16 +296,21 @@ impl Shared {
     async fn run_link(
         self: Arc<Self>,
         node: NodeId,
-        service: Service,
+        kind: LinkKind,
         mut addresses: watch::Receiver<Option<String>>,
     ) {
+        while kind == LinkKind::Confirmation
+            && self.network.get_cluster_version() < CONFIRMATION_CONNECTION_VERSION
+        {
+            sleep(RECONNECT_INTERVAL).await;
+        }
         loop {
             let address = addresses.borrow_and_update().clone();
             let change = match address {
                 None => addresses.changed().await,
                 Some(address) => tokio::select! {
                     change = addresses.changed() => change,
-                    () = self.maintain_connection(node, service, &address) => Ok(()),
+                    () = self.maintain_connection(node, kind, &address) => Ok(()),
                 },
             };
             if change.is_err() {
@@ -285,12 +319,13 @@ impl Shared {
         }
     }
 
-    async fn maintain_connection(&self, storage_node: NodeId, service: Service, address: &str) {
+    async fn maintain_connection(&self, storage_node: NodeId, kind: LinkKind, address: &str) {
+        let service = if kind == LinkKind::Append { Service::Append } else { Service::Lease };
         loop {
             let next_attempt = Instant::now() + RECONNECT_INTERVAL;
             // Abandoning a slow handshake early would add to the load that makes it slow.
             if let Ok(connection) = self.network.connect(address, service).await {
-                if service == Service::Append {
+                if kind == LinkKind::Append {
                     self.leases.withdraw_misdated_records(storage_node).await;
                 }
                 let hello = Hello {
@@ -300,14 +335,17 @@ impl Shared {
                     witnessed_mark: self.appender.witnessed_mark(storage_node),
                 };
                 let check_boot_count = |count| self.leases.record_boot_count(storage_node, count);
-                let result = match service {
-                    Service::Append => {
+                let result = match kind {
+                    LinkKind::Append => {
                         self.appender.run_connection(connection, hello, check_boot_count).await
                     }
-                    _ => self.leases.run_connection(connection, hello).await,
+                    LinkKind::PeriodicLease => self.leases.run_connection(connection, hello).await,
+                    LinkKind::Confirmation => {
+                        self.leases.run_confirmation_connection(connection, hello).await
+                    }
                 };
                 if let Err(error) = result {
-                    tracing::warn!(%storage_node, address, ?service, %error, "connection lost");
+                    tracing::warn!(%storage_node, address, ?kind, %error, "connection lost");
                 }
             }
             sleep_until(next_attempt).await;

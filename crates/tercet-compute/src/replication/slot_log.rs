@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use super::appender::Appender;
 use super::capacity_gate::{CapacityGate, NoQuorum};
-use super::leases::SharedLease;
+use super::shared_lease::SharedLease;
 use super::{ClaimEvent, read_time};
 
 /// A slot's log is counted in chunks of this size. Writes wait while two full ones are uncommitted.
@@ -262,7 +262,13 @@ impl SlotLog {
         self.lease.needs_confirmation(arrival)
     }
 
-    /// Ready once a quorum has granted a renewal that was sent after `arrival` (I6). The timeout
+    /// Starts the round trip that [`Self::poll_confirmation`] awaits, before earlier replies are sent.
+    #[inline]
+    pub fn request_confirmation(&self, arrival: Time) {
+        self.lease.request_confirmation(arrival);
+    }
+
+    /// Ready once a renewal that was sent after `arrival` has confirmed the owner (I6). The timeout
     /// counts from `start_time`. With `--read-mode lease`, it is ready at once.
     pub fn poll_confirmation(
         &self,
@@ -300,7 +306,7 @@ impl SlotLog {
         self.status.store(status);
         wakers.extend(waiters.drain(..).map(|waiter| waiter.1));
         if status == SlotStatus::Fenced {
-            wakers.extend(self.lease.take_waiters());
+            self.lease.take_waiters(wakers);
         }
     }
 }

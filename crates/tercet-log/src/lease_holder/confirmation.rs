@@ -30,6 +30,8 @@ struct Candidate {
     is_local: bool,
     is_late: bool,
     is_refusing: bool,
+    /// It has an unanswered renewal.
+    is_awaited: bool,
     /// No renewal has been sent to it since the last waiting read arrived.
     needs_renewal: bool,
     round_trip: Duration,
@@ -104,7 +106,9 @@ impl LeaseHolder {
                 true if candidate.needs_renewal && !is_selected => {
                     candidate.last_send_time + PROBE_INTERVAL
                 }
-                false if is_selected => candidate.answer_deadline,
+                false if is_selected && (candidate.needs_renewal || candidate.is_awaited) => {
+                    candidate.answer_deadline
+                }
                 _ => continue,
             };
             round.next_poll_time =
@@ -128,6 +132,7 @@ impl LeaseHolder {
             is_local: grantor.is_local,
             is_late: now >= answer_deadline,
             is_refusing: !lease.is_granted_by[index],
+            is_awaited: state.has_pending_renewal(),
             needs_renewal: state.last_send_time <= arrival,
             round_trip: grantor.round_trip,
             last_send_time: state.last_send_time,

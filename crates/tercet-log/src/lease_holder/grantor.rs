@@ -37,6 +37,10 @@ impl ChannelState {
         self.last_send_time = now.monotonic;
     }
 
+    pub fn has_pending_renewal(&self) -> bool {
+        !self.pending_renewals.is_empty()
+    }
+
     /// Returns when the renewal was sent, and forgets it and the earlier ones.
     pub fn take_renewal(&mut self, request_id: u64) -> Option<ClockReading> {
         let index = self.pending_renewals.iter().position(|entry| entry.0 == request_id)?;

@@ -214,7 +214,7 @@ fn reads_use_the_fewest_replicas_and_replace_a_late_one() {
     let mut owner = Owner::start_renewing(ReadMode::Quorum);
     assert_eq!(owner.start_read(110_000).0, [1, 2]);
     owner.renew_lease(LOCAL, 110_000);
-    assert_eq!(owner.poll_round(111_000), (vec![], Some(112_125)));
+    assert_eq!(owner.poll_round(111_000), (vec![], Some(112_250)));
     assert_eq!(owner.poll_round(112_250).0, [3]);
 }
 

@@ -27,6 +27,9 @@ pub enum LeaseRequest {
     /// The replica's clock has jumped ahead of the sender's, as after a pause that stopped the latter.
     /// Precedes the renewal that echoes that grant, and has no answer.
     ClockJump,
+    /// Replaces `Hello` on a second connection, for the renewals that reads request. They are no
+    /// sign of life, and end no hold. Since cluster version 6.
+    ConfirmationHello(Hello),
 }
 
 /// Storage node to compute node, on the lease connection.

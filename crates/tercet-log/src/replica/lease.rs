@@ -90,7 +90,9 @@ impl Replica {
             monotonic_ns: now.0,
         };
         match request {
-            LeaseRequest::Hello(_) | LeaseRequest::ClockJump => {
+            LeaseRequest::Hello(_)
+            | LeaseRequest::ConfirmationHello(_)
+            | LeaseRequest::ClockJump => {
                 return Err(ProtocolError::UnexpectedMessage);
             }
             LeaseRequest::Renew { request_id, slots, .. } => {

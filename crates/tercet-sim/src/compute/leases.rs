@@ -1,5 +1,7 @@
 //! A compute process's leases, and the reads that wait for their confirmation.
 
+use std::time::Duration;
+
 use tercet_log::lease_holder::{Channel, LeaseId};
 use tercet_log::message::{LeaseGrant, LeaseRequest};
 use tercet_log::writer::SlotStatus;
@@ -42,6 +44,8 @@ impl ComputeProcess {
         }
         let Some(epoch) = self.find_readable_epoch(context, slot) else { return false };
         let (lease, arrival) = (self.slots[&slot].lease, context.read_clock(self.host));
+        // Executing takes time, so a renewal that follows has a later send time.
+        context.hosts[self.host].monotonic_offset += Duration::from_nanos(1);
         let serving_epoch = context.checker.get_serving_epoch(slot);
         self.waiting_reads.push(WaitingRead { slot, epoch, lease, arrival, serving_epoch });
         self.lease_holder.request_confirmation(lease, arrival);
@@ -79,7 +83,7 @@ impl ComputeProcess {
     }
 
     fn send_renewal(&mut self, context: &mut Context, (node, channel): (NodeId, Channel)) {
-        if let Some(socket) = self.links[&node].lease {
+        if let Some(socket) = self.links[&node].leases[channel as usize] {
             let request =
                 self.lease_holder.build_renewal(node, channel, context.read_clocks(self.host));
             context.statistics.renewals += 1;
@@ -96,8 +100,12 @@ impl ComputeProcess {
         let now = context.read_clock(self.host);
         let outcome = self.lease_holder.handle_grant(source, grant, &mut self.storage_clocks, now);
         let link = self.links.entry(source.0).or_default();
-        link.round_trip = outcome.round_trip.or(link.round_trip);
-        if let Some(socket) = link.lease.filter(|_| outcome.has_clock_jump) {
+        if source.1 == Channel::Periodic {
+            link.round_trip = outcome.round_trip.or(link.round_trip);
+        }
+        if let Some(socket) =
+            link.leases[Channel::Periodic as usize].filter(|_| outcome.has_clock_jump)
+        {
             context.send(socket, Packet::LeaseRequest(LeaseRequest::ClockJump));
         }
         let lifecycle = self.lifecycle.as_mut().expect("only a registered node has links");

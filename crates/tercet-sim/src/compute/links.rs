@@ -11,19 +11,22 @@ use crate::config::Config;
 use crate::context::{Context, ZONE_NAMES};
 use crate::network::{Packet, Socket};
 
+const CHANNELS: [Channel; 2] = [Channel::Periodic, Channel::Confirmation];
+
 #[derive(Default)]
 pub struct Link {
     append: Option<Socket>,
     /// An append connection that waits for a clock reading, and since when.
     new_append: Option<(Socket, Time)>,
-    pub lease: Option<Socket>,
+    /// Indexed by [`Channel`].
+    pub leases: [Option<Socket>; 2],
     /// Of the last renewal on the current connection.
     pub round_trip: Option<Duration>,
 }
 
 impl Link {
     fn list_sockets(&self) -> impl Iterator<Item = Socket> {
-        [self.append, self.new_append.map(|entry| entry.0), self.lease].into_iter().flatten()
+        [self.append, self.new_append.map(|entry| entry.0)].into_iter().chain(self.leases).flatten()
     }
 }
 
@@ -33,7 +36,9 @@ impl ComputeProcess {
         let nodes = lifecycle.collect_storage_nodes(&self.session.topology);
         for (node, link) in self.links.extract_if(.., |node, _| !nodes.contains(node)) {
             link.list_sockets().for_each(|socket| context.close(socket));
-            self.lease_holder.set_connected(node, Channel::Periodic, false);
+            for channel in CHANNELS {
+                self.lease_holder.set_connected(node, channel, false);
+            }
             self.writer.handle_disconnected(node);
         }
         for &node in &nodes {
@@ -67,12 +72,16 @@ impl ComputeProcess {
                 let socket = self.session.connect_to_storage(context, self.host, node);
                 link.new_append = socket.map(|socket| (socket, now));
             }
-            if link.lease.is_none()
-                && let Some(socket) = self.session.connect_to_storage(context, self.host, node)
+            let hellos = [LeaseRequest::Hello(hello), LeaseRequest::ConfirmationHello(hello)];
+            for ((channel, hello), lease) in CHANNELS.into_iter().zip(hellos).zip(&mut link.leases)
             {
-                context.send(socket, Packet::LeaseRequest(LeaseRequest::Hello(hello)));
-                link.lease = Some(socket);
-                self.lease_holder.set_connected(node, Channel::Periodic, true);
+                if lease.is_none()
+                    && let Some(socket) = self.session.connect_to_storage(context, self.host, node)
+                {
+                    context.send(socket, Packet::LeaseRequest(hello));
+                    *lease = Some(socket);
+                    self.lease_holder.set_connected(node, channel, true);
+                }
             }
         }
     }
@@ -113,7 +122,9 @@ impl ComputeProcess {
             }
         }
         for (node, request) in self.lease_holder.release(slots) {
-            if let Some(socket) = self.links.get(&node).and_then(|link| link.lease) {
+            if let Some(socket) =
+                self.links.get(&node).and_then(|link| link.leases[Channel::Periodic as usize])
+            {
                 context.send(socket, Packet::LeaseRequest(request));
             }
         }
@@ -128,16 +139,19 @@ impl ComputeProcess {
         let mut links = self.links.iter_mut();
         let link = links.find(|(_, link)| link.list_sockets().any(|other| other == socket));
         let (&node, link) = link.expect("every open socket belongs to a link");
-        match packet {
-            Packet::Replica(message) => {
+        let channel =
+            CHANNELS.into_iter().find(|&channel| link.leases[channel as usize] == Some(socket));
+        match (packet, channel) {
+            (Packet::Replica(message), _) => {
                 self.writer.handle_message(node, message, context.read_clock(self.host))
             }
-            Packet::LeaseGrant(grant) => {
-                self.handle_grant(context, (node, Channel::Periodic), &grant)
+            (Packet::LeaseGrant(grant), Some(channel)) => {
+                self.handle_grant(context, (node, channel), &grant)
             }
-            _ if link.lease == Some(socket) => {
-                (link.lease, link.round_trip) = (None, None);
-                self.lease_holder.set_connected(node, Channel::Periodic, false);
+            (_, Some(channel)) => {
+                link.leases[channel as usize] = None;
+                link.round_trip = link.round_trip.filter(|_| channel != Channel::Periodic);
+                self.lease_holder.set_connected(node, channel, false);
             }
             _ if link.new_append.take().is_some() => {}
             _ => self.close_append_connection(context, node),

@@ -32,6 +32,7 @@ pub struct StorageProcess {
     max_disk_latency: Duration,
 
     lease_sockets: BTreeMap<Socket, Hello>,
+    confirmation_sockets: BTreeMap<Socket, Hello>,
     /// With the packets that are unread because of a hold.
     append_sockets: BTreeMap<Socket, Vec<Packet>>,
     assemblers: BTreeMap<Socket, FragmentAssembler<SimulatedFileSystem>>,
@@ -81,6 +82,7 @@ impl StorageProcess {
             max_disk_latency: config.max_disk_latency,
 
             lease_sockets: BTreeMap::new(),
+            confirmation_sockets: BTreeMap::new(),
             append_sockets: BTreeMap::new(),
             assemblers: BTreeMap::new(),
             copies: BTreeMap::new(),
@@ -190,11 +192,9 @@ impl StorageProcess {
         let (node, now) = (&self.node, context.read_clock(self.host));
         match packet {
             Packet::Writer(WriterMessage::Hello(hello))
-            | Packet::LeaseRequest(LeaseRequest::Hello(hello))
-                if node.lock_replica().handle_hello(&hello).is_err() =>
-            {
-                context.close(socket)
-            }
+            | Packet::LeaseRequest(
+                LeaseRequest::Hello(hello) | LeaseRequest::ConfirmationHello(hello),
+            ) if node.lock_replica().handle_hello(&hello).is_err() => context.close(socket),
             Packet::Writer(WriterMessage::Fragment(fragment)) => {
                 let assembler = self.assemblers.entry(socket);
                 let assembler = assembler.or_insert_with(|| FragmentAssembler::new(socket.into()));
@@ -226,6 +226,15 @@ impl StorageProcess {
                 node.open_lease_connection(&hello, socket.into(), now).expect("a valid Hello");
                 self.lease_sockets.insert(socket, hello);
             }
+            Packet::LeaseRequest(LeaseRequest::ConfirmationHello(hello)) => {
+                self.confirmation_sockets.insert(socket, hello);
+            }
+            Packet::LeaseRequest(request) if self.confirmation_sockets.contains_key(&socket) => {
+                let (hello, clocks) =
+                    (&self.confirmation_sockets[&socket], context.read_clocks(self.host));
+                let grant = node.grant_leases(hello, &request, clocks).expect("a valid request");
+                context.send(socket, Packet::LeaseGrant(grant));
+            }
             Packet::LeaseRequest(request) => {
                 let (hello, clocks) =
                     (&self.lease_sockets[&socket], context.read_clocks(self.host));
@@ -248,6 +257,7 @@ impl StorageProcess {
                 node.lock_replica().handle_disconnect(socket.into());
                 node.lock_silent_owners().remove_append_connection(socket.into());
                 self.append_sockets.remove(&socket);
+                self.confirmation_sockets.remove(&socket);
                 self.assemblers.remove(&socket);
                 if let Some(hello) = self.lease_sockets.remove(&socket) {
                     node.close_lease_connection(&hello, socket.into(), now);

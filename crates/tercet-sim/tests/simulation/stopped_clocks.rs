@@ -11,6 +11,7 @@ use tercet_sim::{Config, Fault, HostId, Machines, Simulation};
 const SLOT: Slot = 0;
 const HOST_COUNT: HostId = 7;
 const MILLISECOND: Duration = Duration::from_millis(1);
+const MAX_LATENCY: Duration = Duration::from_micros(200);
 const SECOND: Duration = Duration::from_secs(1);
 const FREEZE_DURATION: Duration = Duration::from_secs(2);
 const FOREVER: Duration = Duration::from_secs(100);
@@ -19,9 +20,12 @@ const FOREVER: Duration = Duration::from_secs(100);
 /// message timings.
 fn run_script(machines: Machines, script: impl Fn(&mut Simulation, HostId, HostId)) {
     for seed in 0..16 {
-        let max_network_latency = Duration::from_micros(200);
-        let config =
-            Config { machines, has_clock_drift: false, max_network_latency, ..Config::default() };
+        let config = Config {
+            machines,
+            has_clock_drift: false,
+            max_network_latency: MAX_LATENCY,
+            ..Config::default()
+        };
         let mut cluster = Simulation::new(config, ChaCha8Rng::seed_from_u64(seed));
         cluster.wait_for_writes();
         // The failure detectors have their shortest timeout by then.
@@ -67,15 +71,22 @@ fn read_needs_only_the_local_replica_if_that_has_another_host() {
 }
 
 #[test]
-fn read_is_answered_while_any_one_replica_is_silent() {
+fn silent_replica_delays_only_the_first_reads_beyond_a_round_trip() {
     for machines in [Machines::Unknown, Machines::OnePerNode] {
         for replica in 1..=3 {
             run_script(machines, |cluster, owner, _| {
                 cluster.inject_fault(replica, Fault::Pause, FOREVER);
+                let mut slow_count = 0;
                 for _ in 0..100 {
-                    assert!(is_read_answered(cluster, owner));
+                    let count = cluster.get_statistics().confirmed_reads;
+                    let is_answered =
+                        |cluster: &Simulation| cluster.get_statistics().confirmed_reads > count;
+                    assert!(cluster.execute_read(owner, SLOT));
+                    slow_count += usize::from(!cluster.run_until(2 * MAX_LATENCY, is_answered));
+                    assert!(cluster.run_until(2 * MILLISECOND, is_answered));
                     cluster.run_for(3 * MILLISECOND);
                 }
+                assert!(slow_count <= 1, "{slow_count} slow reads");
             });
         }
     }

@@ -17,8 +17,12 @@ pub(super) async fn serve_connection(
     id: ConnectionId,
     mut connection: Connection,
 ) -> anyhow::Result<()> {
-    let LeaseRequest::Hello(hello) = connection.receive().await? else {
-        return Err(ProtocolError::UnexpectedMessage.into());
+    let hello = match connection.receive().await? {
+        LeaseRequest::Hello(hello) => hello,
+        LeaseRequest::ConfirmationHello(hello) => {
+            return confirm_reads(server, &hello, connection).await;
+        }
+        _ => return Err(ProtocolError::UnexpectedMessage.into()),
     };
     server.node.open_lease_connection(&hello, id, read_clock())?;
     server.report_requested.notify_one();
@@ -46,6 +50,22 @@ async fn answer_requests(
         if let Some(grant) = grant {
             connection.send(&grant).await?;
         }
+    }
+}
+
+async fn confirm_reads(
+    server: &Server,
+    hello: &Hello,
+    mut connection: Connection,
+) -> anyhow::Result<()> {
+    server.node.lock_replica().handle_hello(hello)?;
+    loop {
+        let mut request = connection.receive().await?;
+        // The last renewal confirms the reads of the earlier ones.
+        while let Some(later) = connection.receiver.receive_buffered()? {
+            request = later;
+        }
+        connection.send(&server.node.grant_leases(hello, &request, read_clocks())?).await?;
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod cold_slots;
+mod zone_reads;
 
 use std::collections::BTreeSet;
 use std::fs;
