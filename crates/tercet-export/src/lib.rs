@@ -21,7 +21,7 @@ pub fn run_export(args: ExportArgs) -> Result<()> {
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(select_mode(&args));
     // After a failure, the threads of --verify can be blocked on their input.
-    runtime.shutdown_background();
+    tercet_net::threads::stop_runtime(runtime);
     result
 }
 

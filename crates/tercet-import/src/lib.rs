@@ -31,7 +31,7 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
         .build()?;
     let result = runtime.block_on(select_mode(&args));
     // After a failure, reader threads can be blocked on their input or on the queue.
-    runtime.shutdown_background();
+    tercet_net::threads::stop_runtime(runtime);
     result
 }
 

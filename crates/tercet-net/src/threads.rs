@@ -1,8 +1,8 @@
 //! Event loop threads.
 
-use std::{future, io, thread};
+use std::{future, io, mem, thread};
 
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 /// Starts a thread that runs a single-threaded runtime until the process exits. A task on it may
 /// call `spawn_local`.
@@ -33,4 +33,12 @@ pub fn spawn_configured_runtime(
         }
     })?;
     receiver.recv().expect("the thread sends its result")
+}
+
+/// Cancels the tasks of `runtime` without waiting for its threads, which may be blocked.
+///
+/// `Runtime::shutdown_background` detaches threads while they exit. glibc's `pthread_detach` can then
+/// read an unmapped stack, so this joins them on a thread that is never detached.
+pub fn stop_runtime(runtime: Runtime) {
+    mem::forget(thread::spawn(|| drop(runtime)));
 }

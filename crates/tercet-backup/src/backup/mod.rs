@@ -103,7 +103,7 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
         Ok(())
     });
     // A write to an unresponsive file system must not delay the exit.
-    runtime.shutdown_background();
+    tercet_net::threads::stop_runtime(runtime);
     result
 }
 

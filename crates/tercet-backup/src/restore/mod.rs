@@ -109,7 +109,7 @@ pub fn run_restore(args: RestoreArgs, convert_value: ConvertValue) -> Result<()>
         Ok(writeln!(std::io::stdout(), "{}", report.format_summary(&args, &backup.name))?)
     });
     // After a failure, threads can be blocked on the queue.
-    runtime.shutdown_background();
+    tercet_net::threads::stop_runtime(runtime);
     result
 }
 
