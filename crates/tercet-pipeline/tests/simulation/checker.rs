@@ -19,7 +19,13 @@ pub enum Violation {
     NoRecovery,
 }
 
-pub fn check_history(cluster: &Cluster, pipelines: &[Vec<Entry>]) -> Result<(), Violation> {
+/// A read that a crash left without a reply can see later writes when it is repeated, so `has_crashes`
+/// allows that.
+pub fn check_history(
+    cluster: &Cluster,
+    pipelines: &[Vec<Entry>],
+    has_crashes: bool,
+) -> Result<(), Violation> {
     let (mut executed_ids, mut last_writes) = (BTreeSet::new(), BTreeMap::new());
     let writes = cluster.slots.iter().flat_map(|slot| &slot.log);
     for &request in writes.clone().chain(cluster.messages.iter().map(|message| &message.0)) {
@@ -34,12 +40,12 @@ pub fn check_history(cluster: &Cluster, pipelines: &[Vec<Entry>]) -> Result<(), 
     }
     // Each caller's pipelines are in the order of its requests.
     last_writes.clear();
-    for Entry { request, reply, .. } in pipelines.iter().flatten() {
+    for Entry { request, reply, was_unanswered, .. } in pipelines.iter().flatten() {
         let (request, reply) = (*request, reply.as_ref().unwrap());
         let last_write = last_writes.get(&(request.caller, request.slot)).copied();
         let is_in_order = match (request.command, reply) {
             (Command::Read | Command::LargeRead, &Reply::Success(value)) => {
-                value >= last_write && value < Some(request.id)
+                value >= last_write && (has_crashes || value < Some(request.id))
             }
             (Command::Publish, Reply::Success(_)) => {
                 let message = cluster.messages.iter().find(|message| message.0 == request).unwrap();
@@ -51,7 +57,7 @@ pub fn check_history(cluster: &Cluster, pipelines: &[Vec<Entry>]) -> Result<(), 
             return Err(Violation::Reordered(request));
         }
         let is_successful = matches!(reply, Reply::Success(_));
-        let is_known = *reply != Reply::Closed && !reply.has_code(&["UNKNOWNOUTCOME"]);
+        let is_known = is_successful || !(*was_unanswered || reply.has_code(&["UNKNOWNOUTCOME"]));
         if request.is_write() && is_known && is_successful != executed_ids.contains(&request.id) {
             return Err(Violation::WrongOutcome(request));
         }

@@ -16,6 +16,8 @@ use crate::session::{Coverage, Session};
 const LATENCY: Duration = Duration::from_millis(1);
 const CALLER_COUNT: usize = 2;
 const MAX_SEND_COUNT: usize = 5;
+const MAX_SCATTERED_SEND_COUNT: usize = 16;
+const SCATTER_DELAY: Duration = Duration::from_millis(100);
 
 /// A request of a pipeline, and its latest attempt.
 #[derive(Debug)]
@@ -26,6 +28,8 @@ pub struct Entry {
     /// The same for the requests that were sent together.
     pub attempt_number: usize,
     pub send_count: usize,
+    /// Some attempt had no reply, so a later error does not prove that it took no effect.
+    pub was_unanswered: bool,
 }
 
 #[derive(Default)]
@@ -52,6 +56,8 @@ pub struct Client {
     connections: [Option<Connection>; NODE_COUNT * CALLER_COUNT],
     owners: Vec<NodeIndex>,
     next_id: RequestId,
+    /// Requests that are sent to a random node at these times.
+    scattered_retries: VecDeque<(Time, Request)>,
     /// The pipelines as the application has seen them.
     pub finished_pipelines: Vec<Vec<Entry>>,
     pub trace: Option<Vec<String>>,
@@ -65,6 +71,7 @@ impl Client {
             connections: Default::default(),
             owners: (0..SLOT_COUNT).map(|slot| cluster.get_owner(slot)).collect(),
             next_id: 0,
+            scattered_retries: VecDeque::new(),
             finished_pipelines: Vec::new(),
             trace: None,
         }
@@ -88,6 +95,13 @@ impl Client {
             {
                 self.handle_output(cluster, index, output);
             }
+        }
+        while let Some((_, request)) = self.scattered_retries.pop_front_if(|entry| entry.0 <= now) {
+            // A map that is loaded after the takeover lacks the failed node.
+            let nodes =
+                (0..NODE_COUNT).filter(|&node| !(cluster.is_down(node) && cluster.is_healthy()));
+            let node = *Vec::from_iter(nodes).choose(&mut cluster.generator).unwrap();
+            self.send_request(now, node, request, Duration::ZERO);
         }
         for index in 0..CALLER_COUNT {
             let caller = &mut self.callers[index];
@@ -131,7 +145,14 @@ impl Client {
             self.next_id += 1;
             let slot = *slots.choose(generator).unwrap();
             let request = Request { id: self.next_id, caller, command, slot };
-            Entry { request, reply: None, node: 0, attempt_number: 0, send_count: 0 }
+            Entry {
+                request,
+                reply: None,
+                node: 0,
+                attempt_number: 0,
+                send_count: 0,
+                was_unanswered: false,
+            }
         });
         let entries = Vec::from_iter(entries);
         let retries = (0..entries.len()).collect();
@@ -195,6 +216,7 @@ impl Client {
             }
             Output::MoveReport(slot, node) => self.owners[usize::from(slot)] = node,
             Output::Close => {
+                self.reload_map(cluster);
                 for request in self.connections[index].take().unwrap().unanswered_requests {
                     self.handle_reply(cluster, request, Reply::Closed);
                 }
@@ -202,16 +224,28 @@ impl Client {
         }
     }
 
+    fn reload_map(&mut self, cluster: &Cluster) {
+        self.owners = (0..SLOT_COUNT).map(|slot| cluster.get_owner(slot)).collect();
+    }
+
     fn handle_reply(&mut self, cluster: &mut Cluster, request: Request, reply: Reply) {
         let (rule, redirect) = (self.scenario.library.rule, reply.find_redirect());
         redirect.inspect(|&(slot, node)| self.owners[usize::from(slot)] = node);
         let caller = &mut self.callers[request.caller];
         let entry = caller.entries.iter_mut().find(|entry| entry.request == request).unwrap();
-        if let (RetryRule::EachRedirectAtOnce, Some((_, node)), 1) =
-            (rule, redirect, entry.send_count)
-        {
+        entry.was_unanswered |= reply == Reply::Closed;
+        let is_scattered =
+            rule == RetryRule::EachOnRandomNode && entry.send_count < MAX_SCATTERED_SEND_COUNT;
+        let follows_redirect =
+            is_scattered || (rule == RetryRule::EachRedirectAtOnce && entry.send_count == 1);
+        if let Some((_, node)) = redirect.filter(|_| follows_redirect) {
             entry.send_count += 1;
             return self.send_request(cluster.now, node, request, Duration::ZERO);
+        }
+        if is_scattered && (reply == Reply::Closed || reply.has_code(&["TRYAGAIN", "CLUSTERDOWN"]))
+        {
+            entry.send_count += 1;
+            return self.scattered_retries.push_back((cluster.now + SCATTER_DELAY, request));
         }
         entry.reply = Some(reply);
         if caller.entries.iter().any(|entry| entry.reply.is_none()) {

@@ -18,6 +18,7 @@ pub const SLOT_COUNT: Slot = 5;
 
 /// An owner admits requests for this long after it has last reached its storage.
 const LEASE_DURATION: Duration = Duration::from_millis(300);
+const RESTART_DURATION: Duration = Duration::from_millis(1500);
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(700);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -33,9 +34,12 @@ pub enum Fault {
     /// Requests for a large key fail until it is loaded.
     Eviction,
     LongScript,
+    /// A node loses its connections and slots at once.
+    Crash,
 }
 
-pub const ALL_FAULTS: [Fault; 5] =
+/// The faults that close no connection.
+pub const SLOT_FAULTS: [Fault; 5] =
     [Fault::Handoff, Fault::Takeover, Fault::StorageOutage, Fault::Eviction, Fault::LongScript];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,6 +86,8 @@ pub struct SlotState {
     /// The owner in each node's map, and when that map gets the current one.
     known_owners: [(NodeIndex, Time); NODE_COUNT],
     pub departure_times: [Time; NODE_COUNT],
+    /// When it was last taken over from a crashed node.
+    pub recovery_time: Option<Time>,
 }
 
 pub struct Cluster {
@@ -92,6 +98,8 @@ pub struct Cluster {
     pub messages: Vec<(Request, BTreeSet<RequestId>)>,
     pub loss_times: [Time; NODE_COUNT],
     pub topology_version: u64,
+    /// With the time of its restart. No other fault starts until then.
+    crashed_node: Option<(NodeIndex, Time)>,
     /// Otherwise a read needs no confirmation while no write is pending.
     confirms_reads: bool,
 }
@@ -110,6 +118,7 @@ impl Cluster {
             owner: slot % 2,
             known_owners: [(slot % 2, Time(0)); NODE_COUNT],
             departure_times: [Time(0); NODE_COUNT],
+            recovery_time: None,
         });
         Self {
             now: Time(0) + Duration::from_secs(100),
@@ -117,6 +126,7 @@ impl Cluster {
             messages: Vec::new(),
             loss_times: [Time(0); NODE_COUNT],
             topology_version: 0,
+            crashed_node: None,
             confirms_reads: generator.random_bool(0.8),
             generator,
         }
@@ -129,10 +139,17 @@ impl Cluster {
 
     /// Applies `fault` to one healthy slot, or to all of its owner.
     pub fn start_fault(&mut self, fault: Fault) {
+        if self.crashed_node.is_some() || (fault == Fault::Crash && !self.is_healthy()) {
+            return;
+        }
         let first_slot = self.generator.random_range(0..self.slots.len());
-        let (owner, is_node_wide) = (self.slots[first_slot].owner, self.generator.random_bool(0.5));
+        let (owner, is_node_wide) = (
+            self.slots[first_slot].owner,
+            self.generator.random_bool(0.5) || fault == Fault::Crash,
+        );
+        self.crashed_node = (fault == Fault::Crash).then_some((owner, self.now + RESTART_DURATION));
         let end = self.draw_time(match fault {
-            Fault::Handoff => 0,
+            Fault::Handoff | Fault::Crash => 0,
             Fault::Takeover | Fault::Eviction | Fault::LongScript => 600,
             Fault::StorageOutage => 2500,
         });
@@ -149,6 +166,10 @@ impl Cluster {
         }
     }
 
+    pub fn is_down(&self, node: NodeIndex) -> bool {
+        self.crashed_node.is_some_and(|crashed_node| crashed_node.0 == node)
+    }
+
     pub fn is_healthy(&self) -> bool {
         self.slots.iter().all(|slot| matches!(slot.phase, Phase::Healthy))
     }
@@ -156,6 +177,7 @@ impl Cluster {
     /// Advances by one millisecond.
     pub fn advance(&mut self) {
         self.now = self.now + Duration::from_millis(1);
+        self.crashed_node.take_if(|crashed_node| self.now >= crashed_node.1);
         for index in 0..self.slots.len() {
             self.slots[index].resolve_commits(self.now);
             self.advance_phase(index);
@@ -178,7 +200,9 @@ impl Cluster {
                 let end = self.draw_time(max_milliseconds);
                 self.slots[index].phase = Phase::Unowned { is_planned: true, end, successor };
             }
-            Phase::Faulty { fault: Fault::Takeover, end, successor, .. } if now >= end => {
+            Phase::Faulty { fault: Fault::Takeover | Fault::Crash, end, successor, .. }
+                if now >= end =>
+            {
                 slot.log
                     .truncate(self.generator.random_range(slot.committed_length..=slot.log.len()));
                 slot.committed_length = slot.log.len();
@@ -195,6 +219,7 @@ impl Cluster {
             Phase::Faulty { end, .. } if now >= end => slot.phase = Phase::Healthy,
             Phase::Unowned { end, successor, .. } if now >= end => {
                 (slot.phase, slot.owner) = (Phase::Healthy, successor);
+                slot.recovery_time = self.crashed_node.map(|_| now);
                 self.topology_version += 1;
                 for node in 0..NODE_COUNT {
                     let is_prompt = node == successor || self.generator.random_bool(0.5);
@@ -282,7 +307,10 @@ impl Cluster {
 
 impl SlotState {
     fn resolve_commits(&mut self, now: Time) {
-        if let Phase::Faulty { fault: Fault::Takeover | Fault::StorageOutage, .. } = self.phase {
+        if let Phase::Faulty {
+            fault: Fault::Takeover | Fault::StorageOutage | Fault::Crash, ..
+        } = self.phase
+        {
             for pending in &self.pending_commits {
                 let timeout = if pending.is_write { COMMIT_TIMEOUT } else { CONFIRMATION_TIMEOUT };
                 if now >= pending.start_time + timeout {

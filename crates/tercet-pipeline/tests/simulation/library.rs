@@ -18,9 +18,11 @@ pub enum RetryRule {
     RedirectsAndReads,
     /// Each redirected request, as soon as it has that reply.
     EachRedirectAtOnce,
+    /// The same, and each request without a reply or with CLUSTERDOWN after 100 ms, on a random node.
+    EachOnRandomNode,
     /// The redirected requests, and all requests of a node whose first reply says it is unavailable.
     NodeAfterFirstError,
-    /// One request at a time after MOVED or TRYAGAIN. If the first error is then CLUSTERDOWN, all failed
+    /// One request at a time after MOVED, TRYAGAIN or no reply. If the first error is then CLUSTERDOWN, all failed
     /// requests.
     SinglyThenFailed,
     /// The same, but then the whole pipeline.
@@ -66,6 +68,9 @@ pub const GO_REDIS: Library =
     make_library("go-redis 9.24", RetryRule::NodeAfterFirstError, Span::AllNodes, false);
 pub const IOREDIS: Library =
     make_library("ioredis 6.2", RetryRule::WholeIfErrorsAreEqual, Span::OneNode, true);
+pub const IOREDIS_COMMANDS: Library =
+    Library { rule: RetryRule::EachOnRandomNode, span: Span::AllNodes, ..IOREDIS };
+pub const GLIDE: Library = Library { label: "GlidePy 2.7", ..IOREDIS_COMMANDS };
 pub const JEDIS: Library = make_library("jedis 5.2", RetryRule::Nothing, Span::AllNodes, false);
 pub const LETTUCE_6: Library =
     make_library("Lettuce 6.3", RetryRule::EachRedirectAtOnce, Span::AllNodes, true);
@@ -129,7 +134,7 @@ impl RetryRule {
             entries.filter(move |entry| Some(entry.attempt_number) == last_attempt)
         };
         match self {
-            Self::Nothing | Self::EachRedirectAtOnce => Vec::new(),
+            Self::Nothing | Self::EachRedirectAtOnce | Self::EachOnRandomNode => Vec::new(),
             Self::RedirectsAndReads => select(&|entry| {
                 has_code(entry, MOVED)
                     || (!entry.request.is_write() && has_code(entry, UNAVAILABLE))
@@ -141,8 +146,10 @@ impl RetryRule {
                         || first_entry.is_some_and(|first| has_code(first, UNAVAILABLE)))
             }),
             Self::SinglyThenFailed | Self::SinglyThenWhole => {
-                let is_retried =
-                    |entry: &Entry| has_code(entry, &["MOVED", "TRYAGAIN"]) && entry.send_count < 4;
+                let is_retried = |entry: &Entry| {
+                    (has_code(entry, &["MOVED", "TRYAGAIN"]) || entry.reply == Some(Reply::Closed))
+                        && entry.send_count < 4
+                };
                 match entries.iter().position(is_retried) {
                     Some(index) => vec![index],
                     None if !starts_with(&["CLUSTERDOWN"]) => Vec::new(),

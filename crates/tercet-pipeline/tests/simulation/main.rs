@@ -16,11 +16,11 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tercet_log::Time;
-use tercet_pipeline::{ClientProfile, PipelineRetry};
+use tercet_pipeline::{ClientProfile, FailoverRetry, PipelineRetry};
 
 use self::checker::{Violation, check_history};
 use self::client::Client;
-use self::cluster::{ALL_FAULTS, Cluster, Fault};
+use self::cluster::{Cluster, Fault, SLOT_FAULTS};
 use self::library::*;
 use self::request::Reply;
 use self::session::Coverage;
@@ -60,7 +60,7 @@ impl Scenario {
         Self {
             library,
             profile: *library.find_profile(),
-            faults: &ALL_FAULTS,
+            faults: &SLOT_FAULTS,
             max_gap_ms: 40,
             // Other libraries may share a connection, so their messages are published in any case.
             publishes: [GO_REDIS.label, JEDIS.label].contains(&library.label),
@@ -81,7 +81,8 @@ impl Scenario {
         client.trace = trace.take();
         let result = self.run_client(&mut cluster, &mut client, coverage);
         *trace = client.trace;
-        check_history(&cluster, &client.finished_pipelines).and(result)
+        check_history(&cluster, &client.finished_pipelines, self.faults.contains(&Fault::Crash))
+            .and(result)
     }
 
     fn run_client(
@@ -184,6 +185,27 @@ test_libraries! {
     stack_exchange: STACK_EXCHANGE,
     unknown: UNKNOWN,
     valkey_py: VALKEY_PY,
+}
+
+fn make_crash_scenario(library: Library) -> Scenario {
+    Scenario { faults: &[Fault::Crash], publishes: false, ..Scenario::new(library) }
+}
+
+#[test]
+fn crash_repeats_no_write_of_a_library_that_resends_none() {
+    for library in [JEDIS, NODE_REDIS, RUEIDIS, STACK_EXCHANGE] {
+        make_crash_scenario(library).assert_no_violation();
+    }
+}
+
+#[test]
+fn only_the_retry_window_keeps_resent_writes_from_executing_after_a_crash() {
+    for library in [GLIDE, IOREDIS_COMMANDS, REDIS_PY, VALKEY_PY] {
+        let mut scenario = make_crash_scenario(library);
+        scenario.assert_no_violation();
+        scenario.profile.failover_retry = FailoverRetry::Unguarded;
+        scenario.expect_violation();
+    }
 }
 
 #[test]

@@ -10,7 +10,8 @@ use tercet_log::{Slot, SlotRange, Time};
 use tercet_pipeline::{
     BufferState, ClientProfile, ConnectionState, FailurePass, Forwarding, Host, Outcome,
     PARK_TIMEOUT, PendingReplies, PendingRequest, PipelineEnd, PipelineState, ReportedSlots, Route,
-    SlotObstacle, SlotRecovery, SlotScope, SlotWait, WithheldOutput, make_unserved_error,
+    SlotObstacle, SlotRecovery, SlotScope, SlotWait, WithheldOutput, make_retry_window_error,
+    make_unserved_error,
 };
 
 use crate::cluster::{Cluster, Commit, CommitError, NodeIndex, make_redirect};
@@ -86,12 +87,15 @@ impl Host for Node<'_> {
         None
     }
 
-    fn is_target_down(&self, _: &CommandError) -> bool {
-        false
+    fn is_target_down(&self, error: &CommandError) -> bool {
+        matches!(*error, CommandError::Moved { port, .. } if self.cluster.is_down(port.into()))
     }
 
-    fn get_recovery(&self, _: Slot, _: Time) -> SlotRecovery {
-        SlotRecovery::default()
+    fn get_recovery(&self, slot: Slot, _: Time) -> SlotRecovery {
+        SlotRecovery {
+            takeover_time: self.cluster.slots[usize::from(slot)].recovery_time,
+            outage_end: None,
+        }
     }
 
     fn record_outage(&self, _: Slot) {}
@@ -211,6 +215,9 @@ impl Session {
         received: &[Request],
     ) -> Vec<Output> {
         let now = cluster.now;
+        if cluster.is_down(self.node) {
+            return vec![Output::Close];
+        }
         let is_woken = self.wakeup_times.remove(&now) && self.applies(Safeguard::Wakeups);
         let is_waiting =
             !self.input.is_empty() || self.operation.is_some() || self.has_pending_replies();
@@ -324,6 +331,12 @@ impl Session {
     }
 
     fn execute_request(&mut self, cluster: &mut Cluster, request: Request) {
+        let (host, now) = (make_host!(self, cluster), cluster.now);
+        if request.is_write()
+            && self.pipeline.is_in_retry_window(&host, request.slot, self.arrival, now)
+        {
+            return self.reject_request(cluster, request, &make_retry_window_error(request.slot));
+        }
         let (value, commit) = cluster.execute_request(request);
         if request.is_write() && self.applies(Safeguard::ExecutedWrites) {
             self.pipeline.record_write(request.slot);
@@ -454,6 +467,7 @@ impl Session {
         is_first: bool,
     ) {
         let (host, now, slot) = (make_host!(self, cluster), cluster.now, request.slot);
+        let owner = cluster.find_known_owner(self.node, slot).unwrap();
         self.is_rerouted = false;
         let later_slots = self.input.iter().map(|request| request.find_key_slot());
         match self.pipeline.decide_forwarding(
@@ -463,8 +477,8 @@ impl Session {
             later_slots,
             now,
         ) {
-            Forwarding::Forward => {}
-            Forwarding::Redirect => {
+            Forwarding::Forward if !cluster.is_down(owner) => {}
+            Forwarding::Forward | Forwarding::Redirect => {
                 let cause = self.redirect_slot(cluster, slot);
                 return self.reject_request(cluster, request, &cause);
             }
@@ -474,7 +488,6 @@ impl Session {
                 return self.reject_request(cluster, request, &redirect);
             }
         }
-        let owner = cluster.find_known_owner(self.node, slot).unwrap();
         let may_join = self.pipeline.make_forwarding_filter(&host, now);
         let later_requests = std::iter::from_fn(|| {
             self.input.pop_front_if(|later| {
@@ -510,7 +523,10 @@ impl Session {
         mut unanswered_count: usize,
     ) {
         for output in tunnel.run_turn(cluster, coverage, requests) {
-            let Output::Reply(request, reply) = output else { panic!("a tunnel got {output:?}") };
+            let Output::Reply(request, reply) = output else {
+                self.is_closing = true;
+                return;
+            };
             let outcome = match &reply {
                 Reply::Error(error) => Outcome::from_error(error),
                 _ => Outcome::Completed,
