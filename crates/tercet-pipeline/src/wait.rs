@@ -196,3 +196,44 @@ impl PipelineState {
         self.refusals.has_timed_out |= now >= start_time + LOAD_TIMEOUT;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The milliseconds after which a request that `obstacle` keeps waiting is refused, if within 5 s.
+    fn find_timeout(
+        state: &mut PipelineState,
+        obstacle: SlotObstacle,
+        is_planned: bool,
+    ) -> Option<u64> {
+        let (mut wait, release_time) = (SlotWait::default(), is_planned.then_some(Time(0)));
+        (0..5000).find(|&milliseconds| {
+            let now = Time(0) + Duration::from_millis(milliseconds);
+            state.continue_wait(&mut wait, obstacle, release_time, now).is_err()
+        })
+    }
+
+    #[test]
+    fn requests_of_one_pipeline_share_the_timeout_of_each_obstacle() {
+        use SlotObstacle::*;
+        for (obstacle, is_planned, expected) in [
+            (Unserved { since: None }, false, Some(150)),
+            (Unserved { since: None }, true, Some(1000)),
+            (NoLease, false, Some(1000)),
+            (NoQuorum, false, Some(150)),
+            (Stalled, false, Some(0)),
+            (Locked { holds_other_slot: true }, false, Some(150)),
+            (Locked { holds_other_slot: false }, false, None),
+            (Congested, false, None),
+        ] {
+            let mut state = PipelineState::new(Time(0));
+            assert_eq!(find_timeout(&mut state, obstacle, is_planned), expected, "{obstacle:?}");
+            assert_eq!(
+                find_timeout(&mut state, obstacle, is_planned),
+                expected.map(|_| 0),
+                "{obstacle:?}"
+            );
+        }
+    }
+}

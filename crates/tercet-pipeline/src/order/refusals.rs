@@ -206,6 +206,18 @@ mod tests {
     }
 
     #[test]
+    fn refusal_of_all_slots_is_renewed_with_that_of_one() {
+        let mut refusals = Refusals::default();
+        for scope in [SlotScope::One(1), SlotScope::All] {
+            refusals.record_error(scope, &CommandError::NotResident);
+        }
+        refusals.expire_errors(0, 0, Time(0));
+        assert_eq!(refusals.check_slot(1), Err(CommandError::NotResident));
+        refusals.expire_errors(0, 0, Time(0) + 2 * MAX_PIPELINE_DURATION);
+        assert_eq!(get_refused(&refusals), [true, true]);
+    }
+
+    #[test]
     fn only_retryable_errors_refuse_and_a_redirect_stays_with_its_slot() {
         let mut refusals = Refusals::default();
         refusals.record_error(SlotScope::All, &CommandError::OutOfMemory);

@@ -439,10 +439,10 @@ impl Session {
     ) {
         let (host, now, scope) = (make_host!(self, cluster), cluster.now, find_scope(request));
         let Err(cause) = result else {
-            // The real session has executed the read by now, and replaces its reply.
+            // The real session has executed the request by now, and can only replace a read's reply.
             return match self.pending_replies.finish_operation(scope.0, !request.is_write()) {
-                Some(cause) => self.reject_request(cluster, request, &cause),
-                None => self.execute_request(cluster, request),
+                Some(cause) if !request.is_write() => self.reject_request(cluster, request, &cause),
+                _ => self.execute_request(cluster, request),
             };
         };
         self.pending_replies.finish_operation(None, false);
