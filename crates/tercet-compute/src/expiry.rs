@@ -105,6 +105,10 @@ async fn read_due_names(worker: &'static Worker, slot: Slot, permits: &Semaphore
     };
     loop {
         let _permit = permits.acquire().await;
+        // A hash with field deadlines is read whole, and could take the memory that writes need.
+        if node.ownership.residency.memory.is_eviction_behind() {
+            return;
+        }
         let Some(mut read) = run_step(worker, slot, begin_read).flatten() else { return };
         if let Err(error) = node.ownership.residency.read_names(&mut read, Retention::Names).await {
             return tracing::debug!(slot, %error, "cannot read the names of expiring keys");

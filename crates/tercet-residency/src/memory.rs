@@ -8,6 +8,8 @@ use std::sync::atomic::Ordering::Relaxed;
 const MAX_HOT_SET_PERCENT: u64 = 45;
 /// Followed keys take at most this percentage, so that the hot keys of an equal node fit.
 const MAX_FOLLOWED_PERCENT: u64 = 50;
+/// Above this percentage, tables of handoffs are dropped. Loading alone stays below it.
+const HANDOFF_LIMIT_PERCENT: u64 = 95;
 /// The large keys of successors may use this fraction of the limit, however full the node is.
 const SUCCESSOR_BUDGET_DIVISOR: u64 = 10;
 /// The demanded keys that are built at once may take this fraction of the limit, in addition to it.
@@ -22,6 +24,8 @@ pub struct MemoryStatus {
     pub followed_bytes: u64,
     /// How far the usage is above the level at which loading stops keeping values.
     pub excess_bytes: u64,
+    /// Writes are about to be refused, because no more owned keys can be evicted.
+    pub is_eviction_futile: bool,
 }
 
 impl MemoryStatus {
@@ -57,12 +61,25 @@ impl MemoryStatus {
     /// Followed keys displace the node's own keys, except for `active_bytes` of those.
     pub(crate) fn get_followed_budget(&self, active_bytes: u64) -> u64 {
         // Eviction is not exact, so the active keys need more room than their size.
-        let remaining_bytes = self.limit_bytes.saturating_sub(active_bytes + active_bytes / 8);
-        remaining_bytes.min(self.limit_bytes / 100 * MAX_FOLLOWED_PERCENT)
+        let limit_bytes = self.get_shared_limit();
+        let remaining_bytes = limit_bytes.saturating_sub(active_bytes + active_bytes / 8);
+        remaining_bytes.min(limit_bytes / 100 * MAX_FOLLOWED_PERCENT)
+    }
+
+    /// How much the followed tables must shrink, after writes have made them outgrow their budget.
+    pub(crate) fn get_followed_excess(&self) -> u64 {
+        let is_full = self.used_bytes > self.limit_bytes / 100 * HANDOFF_LIMIT_PERCENT;
+        let excess_bytes = self.followed_bytes.saturating_sub(self.get_followed_budget(0));
+        if is_full { excess_bytes.min(self.excess_bytes) } else { 0 }
+    }
+
+    /// The limit from which followed tables get their shares.
+    fn get_shared_limit(&self) -> u64 {
+        if self.is_eviction_futile { 0 } else { self.limit_bytes }
     }
 
     pub(crate) fn get_large_key_budget(&self) -> u64 {
-        self.limit_bytes / SUCCESSOR_BUDGET_DIVISOR
+        self.get_shared_limit() / SUCCESSOR_BUDGET_DIVISOR
     }
 }
 

@@ -20,6 +20,8 @@ const DEFAULT_LIMIT_PERCENT: u64 = 70;
 const LOADING_LIMIT_PERCENT: u64 = 90;
 /// Above this share, eviction has not kept up. Writes wait.
 const REFUSAL_LIMIT_PERCENT: u64 = 120;
+/// Above this share, expiry reads no evicted keys while eviction makes progress.
+const BACKLOG_LIMIT_PERCENT: u64 = 105;
 const EVICTION_TARGET_PERCENT: u64 = 98;
 /// The size of a fingerprint.
 const EVICTED_KEY_BYTES: u64 = 8;
@@ -43,10 +45,13 @@ pub(crate) struct MemoryBudget {
     /// From `--max-memory` or the machine's size.
     max_limit_bytes: u64,
     limit_bytes: AtomicU64,
+    /// The usage at which writes wait. After the limit is lowered, it follows the usage down.
+    refusal_bytes: AtomicU64,
     table_bytes: AtomicU64,
     /// The tables of slots that other nodes own.
     pub(super) followed_bytes: Arc<AtomicU64>,
     is_eviction_futile: AtomicBool,
+    is_eviction_active: AtomicBool,
 }
 
 impl MemoryBudget {
@@ -59,9 +64,11 @@ impl MemoryBudget {
         Ok(Self {
             max_limit_bytes: limit_bytes,
             limit_bytes: limit_bytes.into(),
+            refusal_bytes: calculate_share(limit_bytes, REFUSAL_LIMIT_PERCENT).into(),
             table_bytes: AtomicU64::new(0),
             followed_bytes: Arc::default(),
             is_eviction_futile: AtomicBool::new(false),
+            is_eviction_active: AtomicBool::new(false),
         })
     }
 
@@ -73,14 +80,18 @@ impl MemoryBudget {
     /// whether that has exhausted the budget with a limit that eviction cannot reach.
     pub fn set_cluster_limit(&self, limit_bytes: u64, slots: &(dyn SlotStore + 'static)) -> bool {
         let limit_bytes = limit_bytes.min(self.max_limit_bytes);
-        if self.limit_bytes.swap(limit_bytes, Relaxed) <= limit_bytes {
+        if self.limit_bytes.swap(limit_bytes, Relaxed) == limit_bytes {
             return false;
         }
         self.sample_usage(slots);
         let key_count: u64 =
             (0..SLOT_COUNT as Slot).map(|slot| slots.get_usage(slot).key_count).sum();
-        self.is_exhausted()
-            && key_count * EVICTED_KEY_BYTES >= self.get_share(REFUSAL_LIMIT_PERCENT)
+        let min_refusal_bytes = self.get_share(REFUSAL_LIMIT_PERCENT);
+        let is_unreachable = key_count * EVICTED_KEY_BYTES >= min_refusal_bytes;
+        if is_unreachable {
+            self.refusal_bytes.store(min_refusal_bytes, Relaxed);
+        }
+        is_unreachable && self.is_exhausted()
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -92,7 +103,13 @@ impl MemoryBudget {
     }
 
     pub fn is_exhausted(&self) -> bool {
-        self.used_bytes() >= self.get_share(REFUSAL_LIMIT_PERCENT)
+        self.used_bytes() >= self.refusal_bytes.load(Relaxed)
+    }
+
+    /// Whether the usage is well above the limit, and eviction is still reducing it.
+    pub fn is_eviction_behind(&self) -> bool {
+        self.is_eviction_active.load(Relaxed)
+            && self.used_bytes() > self.get_share(BACKLOG_LIMIT_PERCENT)
     }
 
     /// Whether the budget is still exhausted after eviction has visited every key.
@@ -112,14 +129,20 @@ impl MemoryBudget {
     }
 
     fn get_share(&self, percent: u64) -> u64 {
-        (self.limit_bytes() / 100).saturating_mul(percent)
+        calculate_share(self.limit_bytes(), percent)
     }
 
     /// The allocator's figures would not do: eviction frees blocks for reuse, but rarely a page.
     fn sample_usage(&self, slots: &(dyn SlotStore + 'static)) -> u64 {
         let table_bytes = slots.sum_table_bytes();
         self.table_bytes.store(table_bytes, Relaxed);
-        self.used_bytes()
+        let used_bytes = self.used_bytes();
+        // Writes keep their headroom while eviction approaches a lowered limit.
+        self.refusal_bytes.update(Relaxed, Relaxed, |refusal_bytes| {
+            (refusal_bytes.min(calculate_share(used_bytes, REFUSAL_LIMIT_PERCENT)))
+                .max(self.get_share(REFUSAL_LIMIT_PERCENT))
+        });
+        used_bytes
     }
 
     /// A table that has just become a followed one must not count twice, so this takes a new sample.
@@ -130,8 +153,13 @@ impl MemoryBudget {
             used_bytes,
             followed_bytes: self.followed_bytes.load(Relaxed),
             excess_bytes: used_bytes.saturating_sub(self.get_share(LOADING_LIMIT_PERCENT)),
+            is_eviction_futile: self.is_eviction_futile(),
         }
     }
+}
+
+fn calculate_share(bytes: u64, percent: u64) -> u64 {
+    (bytes / 100).saturating_mul(percent)
 }
 
 pub(crate) fn read_resident_bytes() -> u64 {
@@ -157,9 +185,10 @@ impl ResidencyManager {
         let (mut exhausted_round_count, mut empty_round_count) = (0, 0);
         loop {
             let used_bytes = self.memory.sample_usage(&*self.slots);
-            let is_exhausted = self.memory.is_exhausted();
+            let is_exhausted = used_bytes >= self.memory.get_share(REFUSAL_LIMIT_PERCENT);
             exhausted_round_count = if is_exhausted { exhausted_round_count + 1 } else { 0 };
-            let is_futile = exhausted_round_count > FUTILE_ROUND_COUNT;
+            let is_futile =
+                exhausted_round_count > FUTILE_ROUND_COUNT && self.memory.is_exhausted();
             self.memory.is_eviction_futile.store(is_futile, Relaxed);
             let mut is_behind = false;
             if used_bytes > self.memory.limit_bytes() {
@@ -172,6 +201,9 @@ impl ResidencyManager {
                     && !is_futile
                     && (is_exhausted || empty_round_count <= UNFORCED_ROUND_COUNT);
             }
+            self.memory
+                .is_eviction_active
+                .store(!is_futile && empty_round_count <= UNFORCED_ROUND_COUNT, Relaxed);
             if defragmenter.run_step(&*self.slots, arenas, used_bytes, self.memory.limit_bytes()) {
                 continue;
             }

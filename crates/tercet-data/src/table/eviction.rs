@@ -2,12 +2,13 @@
 
 use super::fingerprints::{SUFFIX_MASK, State};
 use super::unnamed::derive_state;
-use super::{Footprint, LoadedKey, SlotTable};
+use super::{LoadedKey, SlotTable};
 use crate::access_time::AccessTime;
 use crate::entry::Entry;
 use crate::hash_index::{HashIndex, Position};
 
-/// A key that expires this soon keeps its name, which would otherwise be read again at once.
+/// A key that expires this soon keeps its name, which would otherwise be read again at once. A name
+/// cannot hold field deadlines, so a hash with one gets a fingerprint however soon that is due.
 const MIN_FINGERPRINT_TTL_MS: u64 = 1000;
 
 /// Advances `cursor` over about `count` entries and clears their reference bits. Returns the keys
@@ -114,9 +115,9 @@ impl SlotTable {
             }
             return;
         }
-        let next_deadline_ms = Footprint::measure(entry).next_deadline_ms;
-        let is_expiring = next_deadline_ms
-            .is_some_and(|deadline_ms| deadline_ms < now_ms + MIN_FINGERPRINT_TTL_MS);
+        let is_expiring = entry.earliest_field_deadline_ms().is_none()
+            && (entry.deadline_ms())
+                .is_some_and(|deadline_ms| deadline_ms < now_ms + MIN_FINGERPRINT_TTL_MS);
         if !is_scanned && !is_expiring && !entry.is_name_retained() {
             // The key has been idle at least since now.
             self.load_time = AccessTime::new(now_ms, 0);

@@ -10,8 +10,13 @@ use crate::scheduler::CATCH_UP_TIMEOUT;
 const LOCAL: NodeId = NodeId(10);
 const OTHER: NodeId = NodeId(11);
 const SLOT: SlotRange = SlotRange::new(0, 0);
-const MEMORY: MemoryStatus =
-    MemoryStatus { limit_bytes: 1 << 30, used_bytes: 0, followed_bytes: 0, excess_bytes: 0 };
+const MEMORY: MemoryStatus = MemoryStatus {
+    limit_bytes: 1 << 30,
+    used_bytes: 0,
+    followed_bytes: 0,
+    excess_bytes: 0,
+    is_eviction_futile: false,
+};
 
 fn make_placement(assigned: (NodeId, u32), advertised: (NodeId, u32)) -> Placement {
     let make_owner =

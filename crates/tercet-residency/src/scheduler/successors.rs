@@ -103,6 +103,25 @@ impl LoadScheduler {
         for (slot, replicas) in slots {
             self.set_goal(slot, replicas, Goal::Successor);
         }
+        self.drop_handoff_tables(memory.get_followed_excess().min(excess_bytes));
         self.plan_successors(now, memory);
+    }
+
+    /// Drops at least `excess_bytes` of the tables of handoffs, the largest first. Those grow with
+    /// the source's writes for as long as their moves take.
+    fn drop_handoff_tables(&mut self, mut excess_bytes: u64) {
+        if excess_bytes == 0 {
+            return;
+        }
+        let mut tables = Vec::from_iter(self.iter_active_entries().filter_map(|(slot, entry)| {
+            let follower = entry.get_follower()?;
+            let is_handoff = entry.goal.get_key_priority() == Priority::HandoffKey;
+            is_handoff.then(|| (follower.get_memory_bytes(), slot))
+        }));
+        tables.sort_unstable();
+        while let Some((bytes, slot)) = tables.pop().filter(|_| excess_bytes > 0) {
+            excess_bytes = excess_bytes.saturating_sub(bytes);
+            self.replace_follower(slot, false);
+        }
     }
 }

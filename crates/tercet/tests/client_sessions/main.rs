@@ -21,6 +21,7 @@ mod library_retries;
 mod loading_keys;
 mod many_arguments;
 mod map_reload;
+mod memory_pressure;
 mod message_order;
 mod metadata_changes;
 mod owner_change;
