@@ -45,9 +45,9 @@ pub enum HandoffPhase {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Handoff {
     pub target: NodeId,
-    /// When the target reports that it is ready. `None`: once all keys are resident or its memory is
-    /// full. Otherwise also once this time has passed and the keys that cannot be served cold are
-    /// resident. Zero: at once.
+    /// When the target reports that it is ready. `None`: once the hot keys that fit are resident, or
+    /// all keys in a cluster without their lists. Otherwise also once this time has passed and the
+    /// keys that cannot be served cold are resident. Zero: at once.
     pub preload_timeout: Option<Duration>,
     pub phase: HandoffPhase,
 }

@@ -86,6 +86,10 @@ pub struct OwnershipConfig {
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "2GB")]
     pub max_load_rate: ByteSize,
 
+    /// Largest share of a node's data that its successors hold as hot keys, to serve them at once after a takeover
+    #[arg(long, value_name = "PERCENT", default_value_t = 14, value_parser = clap::value_parser!(u8).range(..=100))]
+    pub hot_set_percent: u8,
+
     /// Number of threads that load slots [default: one per two cores, at most 4]
     #[arg(long, value_name = "COUNT")]
     pub loader_threads: Option<NonZeroUsize>,

@@ -25,6 +25,8 @@ const DEADLINE_BYTES: usize = size_of::<u64>();
 const NAME_OVERHEAD_BYTES: usize = 30;
 /// A value must be this many times larger than its name for the name to be retained.
 const RETAINED_NAME_RATIO: usize = 256;
+/// Fetching a smaller value costs about as much as fetching any other.
+const MIN_COSTLY_BYTES: usize = 256 << 10;
 
 /// Layout: `flags: u8 | access time | deadline: u64 (optional) | length-prefixed key | payload`.
 pub(crate) struct Entry(ThinBytes);
@@ -127,10 +129,11 @@ impl Entry {
     }
 
     /// Most keys that are fetched or created are not used again soon, so only a second access
-    /// delays their eviction (journal/data-eviction.md). A large value is too costly to lose.
+    /// delays their eviction (journal/data-eviction.md). A very large value is too costly to lose.
     #[inline]
     pub fn record_access(&mut self, now_ms: u64) {
-        self.set_referenced(self.access_time() != AccessTime::UNKNOWN || self.is_large());
+        let is_costly = || self.memory_bytes() >= MIN_COSTLY_BYTES;
+        self.set_referenced(self.access_time() != AccessTime::UNKNOWN || is_costly());
         self.set_access_time(AccessTime::new(now_ms, 0));
     }
 

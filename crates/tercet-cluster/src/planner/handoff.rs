@@ -198,8 +198,10 @@ fn return_slots(
             return None;
         }
         let is_required = loads.is_overloaded(owner) || degradation.is_exempt(target, now);
-        (is_required || (has_clients && !topology.are_moves_frozen))
-            .then(|| (target, is_required || balancing.is_joining(target)))
+        // Without lists of hot keys, a scale-out would wait for all of the data.
+        let is_urgent =
+            is_required || balancing.is_joining(target) && !topology.has_hot_key_lists();
+        (is_required || (has_clients && !topology.are_moves_frozen)).then_some((target, is_urgent))
     });
     for (range, (target, is_urgent)) in returns {
         start_handoff(round, range, target, is_urgent);
@@ -239,7 +241,7 @@ fn is_handoff_suitable(
     // The source's first report can arrive after the handoff has started.
     let report = round.liveness.get_compute_health(source).report;
     let is_too_slow = handoff.preload_timeout.is_none()
-        && (degradation.is_evacuating(source) || is_loading(report));
+        && (degradation.is_evacuating(source) || would_preload_cold_keys(round, report));
     accepts_slots && !is_too_slow && !round.liveness.is_target_blocked(handoff.target, placement)
 }
 
@@ -247,7 +249,11 @@ fn start_handoff(round: &mut Round, range: SlotRange, target: NodeId, is_urgent:
     for (range, placement) in round.topology.slots.iter_range(range) {
         let owner = placement.assigned_owner;
         let report = round.liveness.get_compute_health(owner.node).report;
-        let preload_timeout = select_preload_timeout(report, range, is_urgent);
+        let preload_timeout = select_preload_timeout(
+            report,
+            range,
+            is_urgent || would_preload_cold_keys(round, report),
+        );
         let epoch = owner.epoch;
         round.push_command(LeaderCommand::StartHandoff { range, epoch, target, preload_timeout });
     }
@@ -262,13 +268,11 @@ fn select_preload_timeout(
     let is_cold = owner_report.filter(|report| !report.is_brief).is_some_and(|report| {
         !report.slots.iter().any(|load| range.contains(load.slot) && load.memory_bytes > 0)
     });
-    if is_cold {
-        Some(Duration::ZERO)
-    } else {
-        (is_urgent || is_loading(owner_report)).then_some(URGENT_PRELOAD_TIMEOUT)
-    }
+    if is_cold { Some(Duration::ZERO) } else { is_urgent.then_some(URGENT_PRELOAD_TIMEOUT) }
 }
 
-fn is_loading(report: Option<&ComputeReport>) -> bool {
-    report.is_some_and(|report| report.partly_resident_slot_count > 0)
+/// Without lists of hot keys, a target preloads all keys, also those that the owner does not hold.
+fn would_preload_cold_keys(round: &Round, owner_report: Option<&ComputeReport>) -> bool {
+    !round.topology.has_hot_key_lists()
+        && owner_report.is_some_and(|report| report.partly_resident_slot_count > 0)
 }

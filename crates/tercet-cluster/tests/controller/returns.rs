@@ -203,3 +203,24 @@ fn owner_without_controller_session_is_reported_and_not_fenced_by_return() {
     let expected = format!("Compute nodes that do not reach the controller leader: {address}.");
     assert_eq!(cluster.get_status().problems, [expected]);
 }
+
+#[test]
+fn with_lists_of_hot_keys_a_scale_out_and_a_drain_of_a_loading_node_wait_for_the_target() {
+    for is_drain in [false, true] {
+        let (mut cluster, node) = start_with_data();
+        let version = tercet_wire::ClusterVersion::MAX;
+        cluster.execute_command(ClientCommand::RaiseClusterVersion(version)).unwrap();
+        cluster.is_loading_stalled = true;
+        cluster.get_node_mut(node).loading_slot_count = 1;
+        match is_drain {
+            true => _ = cluster.set_draining(node, true).unwrap(),
+            false => _ = cluster.add_compute_node("a"),
+        }
+        cluster.run_for(10 * SECOND);
+        let topology = cluster.get_topology();
+        let handoffs =
+            topology.slots.ranges().iter().filter_map(|(_, placement)| placement.handoff);
+        let timeouts = Vec::from_iter(handoffs.map(|handoff| handoff.preload_timeout));
+        assert!(!timeouts.is_empty() && timeouts.iter().all(Option::is_none), "{timeouts:?}");
+    }
+}

@@ -22,6 +22,7 @@ pub(super) struct Metrics {
     pub followed_bytes: Gauge,
     pub followed_hot_keys: Gauge,
     pub missing_hot_keys: Gauge,
+    pub published_hot_keys: Gauge,
 }
 
 impl Metrics {
@@ -46,6 +47,7 @@ impl Metrics {
             followed_bytes,
             followed_hot_keys,
             missing_hot_keys,
+            published_hot_keys,
         ] = [
             ("loading_slots", "Served slots that are still loading"),
             (
@@ -59,6 +61,7 @@ impl Metrics {
             ("followed_bytes", "Memory that holds slots of other nodes"),
             ("followed_hot_keys", "Hot keys of other nodes' slots that this node should hold"),
             ("missing_hot_keys", "Hot keys of followed or claimed slots that are not loaded yet"),
+            ("published_hot_keys", "Hot keys in the lists that this node has last published"),
         ]
         .map(|(name, help)| {
             let gauge = Gauge::default();
@@ -77,6 +80,7 @@ impl Metrics {
             followed_bytes,
             followed_hot_keys,
             missing_hot_keys,
+            published_hot_keys,
         }
     }
 

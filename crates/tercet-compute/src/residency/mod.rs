@@ -147,7 +147,7 @@ impl ResidencyManager {
                 stream_count: thread_count.max(MIN_STREAM_COUNT),
                 bytes_per_scan: BYTES_PER_SCAN,
                 listing_interval: LISTING_INTERVAL,
-                hot_set_percent: 0,
+                hot_set_percent: config.ownership.hot_set_percent,
                 followed_bytes: memory.followed_bytes.clone(),
             },
             memory,
@@ -245,6 +245,7 @@ impl ResidencyManager {
         self.metrics.cold_large_keys.set((status.cold_large_key_count + excess_count).into());
         self.metrics.followed_hot_keys.set(status.followed_hot_key_count as i64);
         self.metrics.missing_hot_keys.set(status.missing_hot_key_count as i64);
+        self.metrics.published_hot_keys.set(status.published_hot_key_count as i64);
         self.metrics.followed_bytes.set(self.get_memory_status().followed_bytes as i64);
     }
 
@@ -264,6 +265,7 @@ impl ResidencyManager {
                 .saturating_sub(excess_large_key_count),
             excess_large_key_count,
             followed_hot_key_count: self.metrics.followed_hot_keys.get() as u64,
+            published_hot_key_count: self.metrics.published_hot_keys.get() as u64,
             missing_hot_key_count: self.metrics.missing_hot_keys.get() as u64,
         }
     }

@@ -23,7 +23,7 @@ pub struct KeyUse<'a> {
     pub memory_bytes: usize,
     /// Counts from the table's load time if the key has not been used since it was loaded.
     pub idle_seconds: u64,
-    /// The key has been used more than once, or has a large value, and has been used since
+    /// The key has been used more than once, or has a very large value, and has been used since
     /// eviction last visited it.
     pub is_reused: bool,
 }

@@ -11,6 +11,9 @@ use super::{ClaimStep, Lifecycle, OwnedTable, Phase, Preload, SlotState, TableOp
 use crate::MemoryStatus;
 use crate::scheduler::{CATCH_UP_TIMEOUT, Goal};
 
+/// The controller cancels a preload after 10 minutes, which would discard what it has loaded.
+const MAX_HOT_KEY_WAIT: Duration = Duration::from_mins(8);
+
 impl Lifecycle {
     pub(super) fn queue_operation(&mut self, slot: Slot, operation: TableOperation) {
         self.get_changed_state(slot).pending_operation_count += 1;
@@ -136,7 +139,7 @@ impl Lifecycle {
             Some(Goal::CatchUp { .. }) if self.is_assigned(placement) => Some(Goal::Retained),
             _ if self.is_assigned(placement) => old_goal,
             _ if handoff.is_some_and(|handoff| handoff.preload_timeout != Some(Duration::ZERO)) => {
-                Some(Goal::AllKeys)
+                Some(if self.scheduler.has_hot_key_lists() { Goal::HotKeys } else { Goal::AllKeys })
             }
             _ if has_whole_table
                 && (handoff.is_some() || placement.preferred_node == self.node) =>
@@ -181,11 +184,14 @@ impl Lifecycle {
             Some((slot, state.preload.filter(|preload| !preload.is_reported)?.start_time))
         });
         let mut preloads = preloads.peekable();
-        preloads.peek().is_some()
-            && preloads.all(|(slot, start_time)| {
-                let is_overdue = timeout.is_some_and(|timeout| now >= start_time + timeout);
-                timeout == Some(Duration::ZERO)
-                    || self.scheduler.is_preloaded(slot, is_overdue || memory.is_nearly_full())
-            })
+        let Some(&(_, start_time)) = preloads.peek() else { return false };
+        let is_preloaded = |(slot, start_time)| {
+            let is_overdue = timeout.is_some_and(|timeout| now >= start_time + timeout);
+            self.scheduler.is_preloaded(slot, is_overdue || memory.is_nearly_full())
+        };
+        timeout == Some(Duration::ZERO)
+            || preloads.all(is_preloaded)
+                && (now >= start_time + timeout.unwrap_or(MAX_HOT_KEY_WAIT)
+                    || self.scheduler.has_hot_keys_loaded(range))
     }
 }

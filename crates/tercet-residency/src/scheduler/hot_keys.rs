@@ -23,6 +23,8 @@ const MAX_PREFIXES_PER_REQUEST: usize = 64 << 10;
 const MAX_SLOTS_PER_CHECK: usize = 256;
 /// A table that cannot hold its whole list holds the prefixes below some number of these steps.
 const FRACTION_STEP_COUNT: u64 = 64;
+/// Keys become hot all the time, so a handoff does not wait for this percentage of them.
+const MAX_MISSING_PERCENT: usize = 1;
 
 /// What the scheduler knows about one slot's hot keys.
 #[derive(Default)]
@@ -68,6 +70,9 @@ pub(super) struct HotKeyPlanner {
     sweep_time: Option<Time>,
     sweep_count: u32,
     active_bytes: u64,
+    /// The hot keys of the last sweep, and those of the last whose publication has ended.
+    swept_count: u64,
+    pub published_count: u64,
 }
 
 impl HotKeyPlanner {
@@ -80,6 +85,8 @@ impl HotKeyPlanner {
             sweep_time: Some(Time(0)),
             sweep_count: 0,
             active_bytes: 0,
+            swept_count: 0,
+            published_count: 0,
         }
     }
 
@@ -87,6 +94,8 @@ impl HotKeyPlanner {
         if let Work::HotKeys(_) = load.work {
             let count = self.load_counts.entry(load.priority).or_default();
             *count = count.strict_add_signed(change as isize);
+        } else if matches!(load.work, Work::Publish(_)) && change < 0 {
+            self.published_count = self.swept_count;
         }
     }
 
@@ -114,6 +123,26 @@ impl HotKeyPlanner {
 }
 
 impl LoadScheduler {
+    /// Call it once the cluster version has lists of hot keys.
+    pub fn enable_hot_keys(&mut self) {
+        self.hot_keys.is_enabled = true;
+    }
+
+    pub fn has_hot_key_lists(&self) -> bool {
+        self.hot_keys.is_enabled
+    }
+
+    /// Whether the followed tables of `range` hold nearly all of the hot keys that fit.
+    pub fn has_hot_keys_loaded(&self, range: SlotRange) -> bool {
+        let entries = self.entries.iter_range(range).map(|(_, entry)| entry);
+        let (mut selected_count, mut missing_count) = (0, 0);
+        for Entry { hot_keys, .. } in entries.filter(|entry| entry.get_follower().is_some()) {
+            selected_count += hot_keys.selection.prefix_count;
+            missing_count += hot_keys.count_missing_keys();
+        }
+        missing_count * 100 <= selected_count * MAX_MISSING_PERCENT
+    }
+
     /// Divides the memory for followed keys. Handoffs come first, since their slots are about to be owned.
     pub(super) fn fit_hot_keys(&mut self, memory: MemoryStatus, large_key_bytes: u64) {
         let mut budget_bytes = memory.get_followed_budget(self.hot_keys.active_bytes);
@@ -232,6 +261,7 @@ impl LoadScheduler {
         planner.sweep_time = Some(now + delay.max(self.config.listing_interval / 2));
         planner.sweep_count = (planner.sweep_count + 1) % SWEEPS_PER_REFRESH;
         planner.active_bytes = summary.active_bytes;
+        planner.swept_count = lists.iter().map(|list| list.hash_prefixes.len() as u64).sum();
         let mut requests = BTreeMap::<ReplicaSet, Vec<(Vec<_>, usize)>>::new();
         for list in lists.into_iter().map(Arc::new) {
             let Some(entry) = self.entries.get_mut(list.slot) else { continue };
@@ -250,6 +280,9 @@ impl LoadScheduler {
                 }
                 None => requests.push((vec![list], prefix_count)),
             }
+        }
+        if requests.is_empty() {
+            planner.published_count = planner.swept_count;
         }
         for (lists, _) in requests.into_values().flatten() {
             // Each attempt goes to another replica.

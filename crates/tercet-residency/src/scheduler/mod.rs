@@ -62,6 +62,8 @@ pub struct LoadStatus {
     pub followed_hot_key_count: u64,
     /// The hot keys of any slot that it has yet to load.
     pub missing_hot_key_count: u64,
+    /// The hot keys in the lists that the node has last published.
+    pub published_hot_key_count: u64,
 }
 
 pub(crate) struct LoadScheduler {
@@ -104,11 +106,6 @@ impl LoadScheduler {
             caught_up_tables: Vec::new(),
             garbage: Vec::new(),
         }
-    }
-
-    /// Call it once the cluster version has lists of hot keys.
-    pub fn enable_hot_keys(&mut self) {
-        self.hot_keys.is_enabled = true;
     }
 
     pub fn get_goal(&self, slot: Slot) -> Option<Goal> {
@@ -238,6 +235,7 @@ impl LoadScheduler {
             followed_hot_key_count: followed()
                 .map(|(_, entry)| entry.hot_keys.selection.prefix_count as u64)
                 .sum(),
+            published_hot_key_count: self.hot_keys.published_count,
             missing_hot_key_count: followed().chain(loading).map(count_missing).sum(),
             loading_slot_count: self.loading_slots.len() as u32,
             cold_large_key_count: successors().map(|(_, e)| e.count_loading_keys() as u32).sum(),

@@ -11,7 +11,7 @@ use super::{
 
 const BOARD: &str = "{slot}:board";
 
-fn read_metric(cluster: &Cluster, index: NodeIndex, name: &str) -> u64 {
+pub(super) fn read_metric(cluster: &Cluster, index: NodeIndex, name: &str) -> u64 {
     let text = cluster.node(index).fetch_path("/metrics");
     let prefix = format!("tercet_compute_{name} ");
     text.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok()).unwrap()

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod cold_slots;
+mod hot_keys;
 mod zone_reads;
 
 use std::collections::BTreeSet;

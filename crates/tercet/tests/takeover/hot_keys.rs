@@ -1,0 +1,163 @@
+//! Successors, claimants and the targets of handoffs hold the keys that the owner has used recently.
+
+use std::ops::Range;
+
+use tercet_resp::Value;
+use tercet_testkit::{Cluster, ClusterBuilder, ClusterClient, NodeIndex, Role, wait_until};
+
+use super::cold_slots::read_metric;
+use super::{TIMEOUT, assert_partly_resident, make_key, make_value, send_commands, write_strings};
+
+const HOT_KEYS: Range<usize> = 0..60;
+
+/// Loading the whole slot takes 12 s, and its hot keys 1 s.
+fn start_with_strings(builder: ClusterBuilder) -> (Cluster, ClusterClient) {
+    let cluster = builder.env("TERCET_MAX_LOAD_RATE", "1MB").start();
+    let mut client = cluster.connect();
+    write_strings(&mut client);
+    (cluster, client)
+}
+
+fn send_to_keys(
+    client: &mut ClusterClient,
+    indexes: Range<usize>,
+    command: &str,
+    arguments: &[&str],
+) {
+    let build_command = |index| {
+        let arguments = arguments.iter().map(|argument| argument.to_string());
+        [command.to_owned(), make_key(index)].into_iter().chain(arguments).collect()
+    };
+    send_commands(client, indexes.map(build_command));
+}
+
+fn sum_metric(cluster: &Cluster, name: &str) -> u64 {
+    let nodes = cluster.find_nodes(Role::Compute).into_iter();
+    nodes.map(|index| read_metric(cluster, index, name)).sum()
+}
+
+fn wait_for_successor(cluster: &Cluster, key_count: usize) {
+    wait_until("the successor to hold the hot keys", TIMEOUT, || {
+        sum_metric(cluster, "followed_hot_keys") == key_count as u64
+            && sum_metric(cluster, "missing_hot_keys") == 0
+    });
+}
+
+fn wait_for_publication(cluster: &Cluster) {
+    wait_until("the owner to publish its hot keys", TIMEOUT, || {
+        sum_metric(cluster, "published_hot_keys") == HOT_KEYS.len() as u64
+    });
+}
+
+/// Returns the node that has answered.
+#[track_caller]
+fn assert_values(cluster: &Cluster, indexes: Range<usize>, suffix: &str) -> NodeIndex {
+    let mut client = cluster.connect();
+    for index in indexes {
+        let actual = client.call_until_success(["GET", &make_key(index)]);
+        assert_eq!(actual.as_str(), Some(&*(make_value(index) + suffix)), "key {index}");
+    }
+    cluster.find_owner("slot")
+}
+
+#[track_caller]
+fn assert_no_fetch(cluster: &Cluster, node: NodeIndex) {
+    assert_eq!(read_metric(cluster, node, "fetch_duration_seconds_count"), 0);
+}
+
+#[test]
+fn successor_serves_hot_keys_with_their_last_writes_and_without_a_fetch() {
+    let (cluster, mut client) = start_with_strings(Cluster::builder());
+    send_to_keys(&mut client, HOT_KEYS, "GET", &[]);
+    wait_for_successor(&cluster, HOT_KEYS.len());
+    assert!(sum_metric(&cluster, "followed_bytes") < 200_000);
+
+    send_to_keys(&mut client, 0..20, "APPEND", &["!"]);
+    send_to_keys(&mut client, 20..30, "DEL", &[]);
+    send_to_keys(&mut client, 30..31, "EXPIRE", &["1000"]);
+    cluster.kill(cluster.find_owner("slot"));
+    assert_values(&cluster, 0..20, "!");
+    let owner = assert_values(&cluster, 30..HOT_KEYS.end, "");
+    assert_eq!(client.call_until_success(["GET", &make_key(20)]), Value::Null);
+    assert!(client.call(["TTL", &make_key(30)]).as_integer().is_some_and(|ttl| ttl > 0));
+    assert_no_fetch(&cluster, owner);
+    assert_values(&cluster, 5000..5010, "");
+}
+
+#[test]
+fn keys_that_cool_and_are_rewritten_are_current_whether_or_not_they_are_hot_again() {
+    let builder = Cluster::builder().env("TERCET_HOT_SET_PERCENT", "1");
+    let (cluster, mut client) = start_with_strings(builder);
+    send_to_keys(&mut client, HOT_KEYS, "GET", &[]);
+    wait_for_successor(&cluster, HOT_KEYS.len());
+
+    // A hundredth of the data is 120 keys, so these displace the others.
+    let count_loaded_keys = || sum_metric(&cluster, "loaded_bytes_total") / 1000;
+    wait_until("the successor to hold other keys", TIMEOUT, || {
+        send_to_keys(&mut client, 1000..1500, "STRLEN", &[]);
+        count_loaded_keys() >= 175 && sum_metric(&cluster, "missing_hot_keys") == 0
+    });
+    assert!(sum_metric(&cluster, "followed_bytes") < 160_000);
+
+    let old_count = count_loaded_keys();
+    send_to_keys(&mut client, 0..30, "APPEND", &["!"]);
+    wait_until("the successor to load the rewritten keys again", TIMEOUT, || {
+        send_to_keys(&mut client, 0..30, "STRLEN", &[]);
+        count_loaded_keys() >= old_count + 30 && sum_metric(&cluster, "missing_hot_keys") == 0
+    });
+    send_to_keys(&mut client, HOT_KEYS, "APPEND", &["?"]);
+    cluster.kill(cluster.find_owner("slot"));
+    assert_no_fetch(&cluster, assert_values(&cluster, 0..30, "!?"));
+    assert_values(&cluster, 30..HOT_KEYS.end, "?");
+}
+
+#[test]
+fn claimant_without_a_table_loads_the_hot_keys_first() {
+    let (mut cluster, mut client) = start_with_strings(Cluster::builder().compute_nodes(1));
+    send_to_keys(&mut client, HOT_KEYS, "GET", &[]);
+    wait_for_publication(&cluster);
+    cluster.restart(cluster.find_owner("slot"));
+    assert!(client.call_until_success(["SET", "{slot}:new", "value"]).is_ok());
+    // The claimant publishes only keys that it holds.
+    wait_for_publication(&cluster);
+    assert_no_fetch(&cluster, assert_values(&cluster, HOT_KEYS, ""));
+    assert_partly_resident(&mut client.connect_to_owner("slot").unwrap());
+}
+
+#[test]
+fn handoff_to_a_new_process_waits_for_the_hot_keys_and_only_for_those() {
+    let (mut cluster, mut client) = start_with_strings(Cluster::builder().compute_nodes(1));
+    send_to_keys(&mut client, HOT_KEYS, "GET", &[]);
+    wait_for_publication(&cluster);
+    let (owner, target) = (cluster.find_owner("slot"), cluster.add_node(Role::Compute, "b"));
+    wait_until("the target to register", TIMEOUT, || {
+        cluster.read_log(target).contains("registered")
+    });
+    cluster.terminate(owner);
+    cluster.wait_for_exit(owner);
+    assert_eq!(assert_values(&cluster, HOT_KEYS, ""), target);
+    assert_no_fetch(&cluster, target);
+    assert_partly_resident(&mut cluster.connect().connect_to_owner("slot").unwrap());
+}
+
+#[test]
+fn added_node_holds_the_hot_keys_of_its_share_when_it_gets_it() {
+    let builder = Cluster::builder().compute_nodes(1).env("TERCET_HOT_SET_PERCENT", "100");
+    let mut cluster = builder.env("TERCET_MAX_LOAD_RATE", "1MB").start();
+    let mut client = cluster.connect();
+    let keys = Vec::from_iter(HOT_KEYS.map(|index| format!("key:{index}")));
+    for key in &keys {
+        assert!(client.call(["SET", key, key]).is_ok());
+        client.call(["GET", key]);
+    }
+    wait_for_publication(&cluster);
+    let new_node = cluster.add_node(Role::Compute, "b");
+    wait_until("the new node to serve keys", TIMEOUT, || {
+        for key in &keys {
+            assert_eq!(client.call_until_success(["GET", key]).as_str(), Some(&**key));
+        }
+        keys.iter()
+            .any(|key| client.find_owner_address(key).unwrap() == cluster.node(new_node).address)
+    });
+    assert_no_fetch(&cluster, new_node);
+}
