@@ -18,8 +18,7 @@ pub(crate) const GENERATOR_THREAD_NAME: &str = "generator";
 pub(crate) const SLEEPING_GENERATOR_THREAD_NAME: &str = "client";
 pub(crate) const PROXY_THREAD_NAME: &str = "proxy";
 /// Prefixes of the names of the threads that are pinned, in order of preference.
-const PINNED_THREAD_NAMES: [&str; 4] =
-    [GENERATOR_THREAD_NAME, PROXY_THREAD_NAME, "event-loop", "replication"];
+const PINNED_THREAD_NAMES: [&str; 3] = [GENERATOR_THREAD_NAME, PROXY_THREAD_NAME, "event-loop"];
 /// Threads with long bursts at normal priority, and the threads on the write path that are kept
 /// apart from them.
 const BULK_THREAD_NAMES: [&str; 2] = [SLEEPING_GENERATOR_THREAD_NAME, "flush"];

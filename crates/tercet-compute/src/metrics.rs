@@ -83,10 +83,12 @@ fn encode_totals(node: &Node, encoder: &mut DescriptorEncoder) -> fmt::Result {
     let blocked = clients.iter().filter(|client| client.block_state.load() == BlockState::Blocked);
     let is_clock_held = node.metadata.get_current().settings.max_clock_ms != u64::MAX;
     let max_memory_bytes = node.ownership.max_memory_bytes();
+    let active_count = node.ownership.replicator.get_active_loop_count();
     for (name, help, value) in [
         ("import_clock_held", "Whether import-clock-ms is set", is_clock_held.into()),
         ("connected_clients", "Open client connections", clients.len() as u64),
         ("max_clients", "The limit on client connections", node.config.max_clients as u64),
+        ("active_event_loops", "Event loops that the present load needs", active_count as u64),
         ("blocked_clients", "Clients in a blocking command", blocked.count() as u64),
         ("keys", "Keys in this node's slots", key_count),
         ("expiring_keys", "Keys with a deadline", expiring_key_count),

@@ -6,6 +6,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use corosensei::stack::DefaultStack;
+use parking_lot::Mutex;
 use quanta::Instant;
 use tercet_commands::CommandSpec;
 use tercet_net::threads::spawn_configured_runtime;
@@ -22,7 +23,7 @@ use crate::statistics::ThreadStatistics;
 /// How long one task may run before the other tasks of its thread get a turn.
 pub(crate) const TIME_SLICE: Duration = Duration::from_micros(200);
 
-/// For each event loop. Further expensive commands wait, and keep their slots locked.
+/// For each of `--threads`. Further expensive commands wait, and keep their slots locked.
 const MAX_OFFLOAD_THREADS: usize = 8;
 const INITIAL_BUFFER_BYTES: usize = 512;
 pub(crate) const MAX_POOLED_BUFFER_BYTES: usize = 256 << 10;
@@ -35,9 +36,16 @@ struct BufferPool {
     size_bytes: usize,
 }
 
-/// For each of the `script_permits` of all event loops. A script's stacks take four memory mappings,
+/// For each of the `script_permits`. A script's stacks take four memory mappings,
 /// of which a process may have 65,530 by default.
 const MAX_STARTED_SCRIPTS: usize = 2048;
+
+/// What the threads share, because one event loop may have all connections.
+struct SharedResources {
+    script_permits: [Semaphore; 2],
+    idle_offload_threads: Mutex<Vec<Handle>>,
+    offload_permits: Semaphore,
+}
 
 /// What a script needs in order to run.
 pub(crate) struct ScriptRunner {
@@ -54,7 +62,7 @@ pub(crate) struct Worker {
     #[expect(clippy::vec_box, reason = "each script moves its runner several times")]
     pub idle_interpreters: RefCell<Vec<Box<ScriptRunner>>>,
     /// Bound the started scripts without and with a locked slot. The former can wait for the latter.
-    pub script_permits: [Semaphore; 2],
+    pub script_permits: &'static [Semaphore; 2],
     /// Held by the one suspended script that continues. Alternating between many after every time
     /// slice would evict their heaps from the cache.
     pub script_turn: tokio::sync::Mutex<()>,
@@ -65,8 +73,7 @@ pub(crate) struct Worker {
     sampling: Cell<(u32, u32)>,
     buffer_pool: RefCell<BufferPool>,
     pub thread_index: usize,
-    idle_offload_threads: RefCell<Vec<Handle>>,
-    offload_permits: Semaphore,
+    shared: &'static SharedResources,
 }
 
 impl Worker {
@@ -76,36 +83,40 @@ impl Worker {
         thread_local! {
             static WORKER: OnceCell<&'static Worker> = const { OnceCell::new() };
         }
+        static SHARED: OnceLock<SharedResources> = OnceLock::new();
+        let shared = SHARED.get_or_init(|| SharedResources {
+            script_permits: [(); 2].map(|()| Semaphore::new(MAX_STARTED_SCRIPTS)),
+            idle_offload_threads: Mutex::default(),
+            offload_permits: Semaphore::new(MAX_OFFLOAD_THREADS * node.config.thread_count()),
+        });
         let create_worker = || Self {
             node,
             statistics: &node.statistics.threads[thread_index],
             idle_interpreters: RefCell::default(),
-            script_permits: [(); 2]
-                .map(|()| Semaphore::new(MAX_STARTED_SCRIPTS.div_ceil(node.config.thread_count()))),
+            script_permits: &shared.script_permits,
             script_turn: Default::default(),
             compilation_turn: Default::default(),
             prefetcher: RefCell::default(),
             sampling: Cell::new((1, 1)),
             buffer_pool: RefCell::default(),
             thread_index,
-            idle_offload_threads: RefCell::default(),
-            offload_permits: Semaphore::new(MAX_OFFLOAD_THREADS),
+            shared,
         };
         WORKER.with(|worker| *worker.get_or_init(|| Box::leak(Box::new(create_worker()))))
     }
 
     /// Returns a thread that runs nothing else until the guard is dropped, unless none can be started.
     pub async fn acquire_offload_thread(&self) -> Option<impl Deref<Target = Handle>> {
-        let permit = self.offload_permits.acquire().await.expect("the semaphore is never closed");
-        let thread = self.idle_offload_threads.borrow_mut().pop().or_else(|| {
-            spawn_configured_runtime(format!("offload-{}", self.thread_index), |_| {
-                use_offload_arena()
-            })
-            .inspect_err(|error| tracing::warn!(%error, "cannot start an offload thread"))
-            .ok()
+        let SharedResources { idle_offload_threads, offload_permits, .. } = self.shared;
+        let permit = offload_permits.acquire().await.expect("the semaphore is never closed");
+        let idle_thread = idle_offload_threads.lock().pop();
+        let thread = idle_thread.or_else(|| {
+            spawn_configured_runtime("offload", |_| use_offload_arena())
+                .inspect_err(|error| tracing::warn!(%error, "cannot start an offload thread"))
+                .ok()
         })?;
         Some(scopeguard::guard(thread, move |thread| {
-            self.idle_offload_threads.borrow_mut().push(thread);
+            idle_offload_threads.lock().push(thread);
             drop(permit);
         }))
     }

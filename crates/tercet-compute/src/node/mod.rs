@@ -26,6 +26,7 @@ use crate::clients::{Clients, SelfRedirects};
 use crate::config::ComputeConfig;
 use crate::config::split_address;
 use crate::diagnostics::{LatencyMonitor, Monitors, SlowLog};
+use crate::event_loops::count_event_loops;
 use crate::forwarding::{Continuity, Tunnels};
 use crate::key_counts::KeyCounts;
 use crate::keyspace_calls::KeyspaceCalls;
@@ -108,7 +109,7 @@ impl Node {
         let metadata = MetadataCache::new(network.default_password(), &controller.get_topology())?;
         let node: &Self = Box::leak(Box::new(Self {
             // The event loops, the maintenance thread and the bulk loop.
-            statistics: Statistics::new(config.thread_count() + 2),
+            statistics: Statistics::new(count_event_loops(config.thread_count()) + 2),
             bulk_loop: tercet_net::threads::spawn_runtime("bulk-loop".to_owned())?,
             slot_history: SlotHistory::new(
                 stored_history,

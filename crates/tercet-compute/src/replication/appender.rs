@@ -30,6 +30,7 @@ use super::capacity_gate::CapacityGate;
 use super::staging::{BatchState, StagedBatch, Staging};
 use super::storage_time::STORAGE_CLOCKS;
 use super::{ClaimEvent, SlotLog, read_storage_time_ms, read_time};
+use crate::event_loops::EventLoops;
 
 /// Bounds the time that an event loop spends on one link before it leaves the rest to its task.
 const MAX_DIRECT_MESSAGE_COUNT: usize = 4;
@@ -44,7 +45,7 @@ pub(super) struct Appender {
     load: CachePadded<Load>,
     timeout_changed: Notify,
     staging: Staging,
-    has_own_thread: bool,
+    event_loops: Arc<EventLoops>,
     flush_requested: CachePadded<Notify>,
 }
 
@@ -78,8 +79,7 @@ struct LinkTask {
 impl Appender {
     pub fn new(
         claim_events: mpsc::UnboundedSender<ClaimEvent>,
-        thread_count: usize,
-        has_own_thread: bool,
+        event_loops: Arc<EventLoops>,
     ) -> Self {
         let state = State {
             writer: Writer::default(),
@@ -95,19 +95,23 @@ impl Appender {
         };
         let (timeout_changed, flush_requested) = Default::default();
         // The maintenance thread appends too.
-        let staging = Staging::new(thread_count + 1);
+        let staging = Staging::new(event_loops.handles().len() + 1);
         Self {
             state: Mutex::new(state).into(),
             load: Default::default(),
             timeout_changed,
             staging,
-            has_own_thread,
+            event_loops,
             flush_requested,
         }
     }
 
     pub fn get_gate(&self, claim: &Claim) -> Arc<CapacityGate> {
         self.state.lock().gates.entry(build_replica_set_key(claim.replicas)).or_default().clone()
+    }
+
+    pub fn get_active_loop_count(&self) -> usize {
+        self.event_loops.get_active_count()
     }
 
     pub fn get_uncommitted_count(&self) -> usize {
@@ -143,7 +147,7 @@ impl Appender {
     }
 
     pub fn request_flush(&self) {
-        if self.has_own_thread {
+        if self.event_loops.is_link_loop_dedicated() {
             self.flush_requested.notify_one()
         } else {
             self.send_staged_records()

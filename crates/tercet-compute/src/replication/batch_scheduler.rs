@@ -91,16 +91,15 @@ impl Policy {
 
 pub(crate) struct BatchScheduler {
     appender: Arc<Appender>,
-    thread_count: usize,
     policy: Policy,
     last_round_end: Time,
     idle_time: Duration,
 }
 
 impl BatchScheduler {
-    pub(super) fn new(appender: Arc<Appender>, thread_count: usize) -> Self {
+    pub(super) fn new(appender: Arc<Appender>) -> Self {
         let (policy, idle_time) = Default::default();
-        Self { appender, thread_count, policy, last_round_end: read_time(), idle_time }
+        Self { appender, policy, last_round_end: read_time(), idle_time }
     }
 
     /// `has_slept` tells whether the last round left nothing to do.
@@ -122,7 +121,7 @@ impl BatchScheduler {
         };
         let batch = BatchStatus {
             age: now.duration_since(start_time),
-            staged_count: own_count * self.thread_count,
+            staged_count: own_count * self.appender.get_active_loop_count(),
             uncommitted_count: self.appender.get_uncommitted_count(),
         };
         let next_round = self.policy.find_next_round(batch, is_idle);

@@ -39,10 +39,8 @@ use self::leases::Leases;
 pub use self::slot_log::{CommitError, Fenced, SlotLog};
 pub use self::storage_time::{read_storage_time_ms, read_timestamp_ms, track_controller_clocks};
 use crate::config::{self, ComputeConfig};
-use crate::event_loops::{EventLoops, spawn_event_loop};
+use crate::event_loops::EventLoops;
 
-/// This many event loops would contend for the writer's lock.
-const MIN_LOOP_COUNT_FOR_OWN_THREAD: usize = 4;
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 
 pub fn read_time() -> Time {
@@ -101,14 +99,13 @@ struct Shared {
     leases: Arc<Leases>,
 }
 
-/// Append and confirmation connections run on the event loops of a small node, which saves wake-ups,
-/// and on a thread of their own on a large one. Periodic lease connections always have their own
-/// thread, because a node whose renewals are delayed loses its slots.
+/// Append and confirmation connections run on the first event loop, which saves wake-ups. Periodic
+/// lease connections have their own thread, because a node whose renewals are delayed loses its slots.
 pub struct Replicator {
     shared: Arc<Shared>,
     zone: String,
     read_mode: ReadMode,
-    append_runtimes: Vec<Handle>,
+    link_runtime: Handle,
     lease_runtime: Handle,
     /// `None` keeps the link closed.
     link_addresses: Mutex<BTreeMap<NodeId, watch::Sender<Option<String>>>>,
@@ -119,17 +116,12 @@ impl Replicator {
         network: Network,
         (node_id, incarnation): (NodeId, Incarnation),
         config: &ComputeConfig,
-        event_loops: &EventLoops,
+        event_loops: &Arc<EventLoops>,
     ) -> std::io::Result<(Arc<Self>, mpsc::UnboundedReceiver<ClaimEvent>)> {
-        let has_own_thread = config.thread_count() >= MIN_LOOP_COUNT_FOR_OWN_THREAD;
-        let append_runtimes = if has_own_thread {
-            vec![spawn_event_loop("replication".to_owned())?]
-        } else {
-            event_loops.handles().to_vec()
-        };
+        let link_runtime = event_loops.get_link_runtime().clone();
         let (event_sender, event_receiver) = mpsc::unbounded_channel();
-        let appender = Arc::new(Appender::new(event_sender, config.thread_count(), has_own_thread));
-        append_runtimes[0].spawn(appender.clone().forward_records());
+        let appender = Arc::new(Appender::new(event_sender, event_loops.clone()));
+        link_runtime.spawn(appender.clone().forward_records());
         tokio::spawn(appender.clone().run_timer());
         let lease_runtime = spawn_runtime("leases")?;
         let read_mode = match (config.ownership.read_mode, &config.node.host) {
@@ -140,14 +132,14 @@ impl Replicator {
             (config::ReadMode::Zone | config::ReadMode::Quorum, _) => ReadMode::Quorum,
         };
         let leases = Arc::new(Leases::new(read_mode, appender.clone())?);
-        leases.spawn_round_task(&append_runtimes[0])?;
+        leases.spawn_round_task(&link_runtime)?;
         let shared = Arc::new(Shared { network, node_id, incarnation, appender, leases });
         Ok((
             Arc::new(Self {
                 shared,
                 zone: config.node.zone.clone(),
                 read_mode,
-                append_runtimes,
+                link_runtime,
                 lease_runtime,
                 link_addresses: Mutex::default(),
             }),
@@ -169,14 +161,13 @@ impl Replicator {
         let addresses = BTreeMap::from_iter(nodes.iter().map(get_address));
         let mut link_addresses = self.link_addresses.lock();
         for &node in addresses.keys() {
-            let runtime = &self.append_runtimes[link_addresses.len() % self.append_runtimes.len()];
             link_addresses.entry(node).or_insert_with(|| {
                 let (sender, address) = watch::channel(None);
                 let run_link = |kind| self.shared.clone().run_link(node, kind, address.clone());
-                runtime.spawn(run_link(LinkKind::Append));
+                self.link_runtime.spawn(run_link(LinkKind::Append));
                 self.lease_runtime.spawn(run_link(LinkKind::PeriodicLease));
                 if self.read_mode != ReadMode::Lease {
-                    self.append_runtimes[0].spawn(run_link(LinkKind::Confirmation));
+                    self.link_runtime.spawn(run_link(LinkKind::Confirmation));
                 }
                 sender
             });
@@ -229,8 +220,8 @@ impl Replicator {
         self.shared.leases.find_latest_expiry_time_ms()
     }
 
-    pub(crate) fn create_batch_scheduler(&self, thread_count: usize) -> BatchScheduler {
-        BatchScheduler::new(self.shared.appender.clone(), thread_count)
+    pub(crate) fn create_batch_scheduler(&self) -> BatchScheduler {
+        BatchScheduler::new(self.shared.appender.clone())
     }
 
     /// Whether any claim's lease lasts until `arrival` by this node's clocks.
@@ -249,6 +240,10 @@ impl Replicator {
 
     pub fn poll_confirmed_lease(&self, arrival: ClockReading, waker: &Waker) -> Poll<()> {
         self.shared.leases.latest_lease.poll_ownership(arrival, waker)
+    }
+
+    pub fn get_active_loop_count(&self) -> usize {
+        self.shared.appender.get_active_loop_count()
     }
 
     pub fn renew_leases(&self) {

@@ -32,14 +32,26 @@ pub(super) enum TurnEnd {
     Close,
 }
 
-pub(super) struct Connection {
+pub(super) struct Connection<S = Session> {
     pub transport: Transport,
-    pub session: Session,
+    pub session: S,
     /// Set when output is sent. The reactor clears it.
     pub has_sent_output: bool,
     /// No output has followed the latest input.
     has_unacknowledged_input: bool,
     _count_guard: ConnectionCountGuard,
+}
+
+impl<S> Connection<S> {
+    pub fn map_session<T>(self, convert: impl FnOnce(S) -> T) -> Connection<T> {
+        Connection {
+            transport: self.transport,
+            session: convert(self.session),
+            has_sent_output: self.has_sent_output,
+            has_unacknowledged_input: self.has_unacknowledged_input,
+            _count_guard: self._count_guard,
+        }
+    }
 }
 
 impl Connection {

@@ -10,7 +10,6 @@ mod wake_queue;
 use std::io::{self, Write};
 use std::net::Shutdown;
 use std::os::fd::AsRawFd;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -23,20 +22,21 @@ use tercet_net::{TlsFiles, WatchedTls};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio_rustls::TlsAcceptor;
 
+use self::connection::Connection;
 use self::reactor::Reactor;
 use self::stalled_connections::close_stalled_connections;
 use self::transport::Transport;
 pub(crate) use self::tunnel::accept_peers;
-use self::wake_queue::WakeQueue;
+use self::wake_queue::{WakeQueue, WakeTarget};
 use crate::clients::Endpoints;
 use crate::config::{ComputeConfig, KEEPALIVE_TIME};
-use crate::event_loops::EventLoops;
+use crate::event_loops::{Affinity, EventLoops};
 use crate::node::Node;
 use crate::replica_endpoint::EndpointRole;
+use crate::session::DetachedSession;
 use crate::statistics::{ThreadStatistics, Total};
 use crate::worker::Worker;
 
@@ -59,22 +59,30 @@ struct Acceptor {
     role: EndpointRole,
     tls: Option<WatchedTls>,
     worker: &'static Worker,
-    reactors: Rc<[ReactorHandle]>,
+    reactors: &'static Reactors,
 }
 
-struct ReactorHandle {
-    event_loop: Handle,
-    statistics: &'static ThreadStatistics,
-    sender: mpsc::UnboundedSender<AcceptedClient>,
+struct Reactors {
+    event_loops: Arc<EventLoops>,
+    /// For each event loop. `--max-clients` bounds the channels.
+    senders: Vec<mpsc::UnboundedSender<(IncomingClient, Affinity)>>,
 }
 
-struct AcceptedClient {
-    transport: Transport,
-    endpoints: Endpoints,
-    count_guard: ConnectionCountGuard,
+enum IncomingClient {
+    Accepted {
+        transport: Transport,
+        endpoints: Endpoints,
+        count_guard: ConnectionCountGuard,
+    },
+    /// With the events that its former loop has collected.
+    Moved {
+        connection: Box<Connection<DetachedSession>>,
+        wake_target: WakeTarget,
+        events: epoll::EventFlags,
+    },
 }
 
-/// Counts a connection for its event loop until it is dropped.
+/// Counts a connection for its [`Affinity::group`] until it is dropped.
 struct ConnectionCountGuard(&'static ThreadStatistics);
 
 impl ConnectionCountGuard {
@@ -144,13 +152,10 @@ impl ClientListener {
         if let Some(tls) = &self.tls {
             worker.node.network.register_client_tls(tls.clone());
         }
-        let reactors: Rc<[_]> = (0..event_loops.handles().len())
-            .map(|index| spawn_reactor(worker.node, index, &event_loops))
-            .collect::<io::Result<_>>()
+        let reactors = spawn_reactors(worker.node, event_loops)
             .expect("the kernel creates an epoll instance for each event loop");
         for (socket, role) in self.sockets {
-            let (tls, reactors) = (self.tls.clone(), reactors.clone());
-            let acceptor = Acceptor { role, tls, worker, reactors };
+            let acceptor = Acceptor { role, tls: self.tls.clone(), worker, reactors };
             tokio::task::spawn_local(acceptor.run(socket, is_isolated.clone()));
         }
         close_stalled_connections(worker.node).await;
@@ -177,10 +182,11 @@ impl Acceptor {
         }
     }
 
-    /// Gives each connection to the event loop that has the fewest.
     async fn accept_connections(&self, listener: &TcpListener) {
-        let &Self { role, ref tls, worker, ref reactors } = self;
+        let &Self { role, ref tls, worker, reactors } = self;
         let node = worker.node;
+        let groups = &node.statistics.threads[..node.config.thread_count()];
+        let mut sequence_numbers = vec![0_u32; groups.len()];
         loop {
             let accepted = listener.accept().await;
             let mut stream = match accepted.and_then(|(stream, _)| stream.into_std()) {
@@ -198,17 +204,23 @@ impl Acceptor {
                 }
                 continue;
             }
-            let reactor = (reactors.iter())
-                .min_by_key(|reactor| reactor.statistics.connection_count.load(Relaxed))
+            let group = (0..groups.len())
+                .min_by_key(|&group| groups[group].connection_count.load(Relaxed))
                 .expect("there is at least one event loop");
-            let count_guard = ConnectionCountGuard::new(reactor.statistics);
+            let count_guard = ConnectionCountGuard::new(&groups[group]);
+            let sequence_number = sequence_numbers[group];
+            sequence_numbers[group] = sequence_number.wrapping_add(1);
+            let affinity = Affinity { group: group as u32, sequence_number };
             let tls_acceptor = tls.as_ref().map(|tls| tls.get_settings().acceptor.clone());
-            let sender = reactor.sender.clone();
-            reactor.event_loop.spawn(async move {
+            // TLS handshakes are expensive and come in bursts, so they use every loop.
+            let event_loops = &reactors.event_loops;
+            let index = if tls.is_some() { group } else { event_loops.select_loop(affinity) };
+            event_loops.handles()[index].spawn(async move {
                 node.confirm_default_user().await;
                 match open_transport(stream, role, tls_acceptor).await {
                     Ok((transport, endpoints)) => {
-                        _ = sender.send(AcceptedClient { transport, endpoints, count_guard });
+                        let client = IncomingClient::Accepted { transport, endpoints, count_guard };
+                        reactors.send_client(client, affinity);
                     }
                     Err(error) => {
                         tracing::debug!(%error, "a client connection failed before its first request");
@@ -219,26 +231,35 @@ impl Acceptor {
     }
 }
 
-fn spawn_reactor(
+impl Reactors {
+    fn send_client(&self, client: IncomingClient, affinity: Affinity) {
+        let result = self.senders[self.event_loops.select_loop(affinity)].send((client, affinity));
+        assert!(result.is_ok(), "reactors run until the process exits");
+    }
+}
+
+fn spawn_reactors(
     node: &'static Node,
-    index: usize,
-    event_loops: &EventLoops,
-) -> io::Result<ReactorHandle> {
-    let event_loop = &event_loops.handles()[index];
-    let _runtime_guard = event_loop.enter();
-    let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-    // SAFETY: an `OwnedFd` keeps its descriptor open, and the reactor never replaces it.
-    let epoll = unsafe { AsyncFd::register_with_interest(epoll, Interest::READABLE) }?;
-    let wake_queue = WakeQueue::new(index, event_loops.handles().len());
-    // `--max-clients` bounds the channel.
-    let (sender, receiver) = mpsc::unbounded_channel();
-    event_loop.spawn(async move {
-        tercet_data::register_serving_thread();
-        let reactor = Reactor::new(Worker::get_current(node, index), wake_queue, epoll, receiver);
-        tokio::task::spawn_local(reactor.run());
-    });
-    let statistics = &node.statistics.threads[index];
-    Ok(ReactorHandle { event_loop: event_loop.clone(), statistics, sender })
+    event_loops: Arc<EventLoops>,
+) -> io::Result<&'static Reactors> {
+    let (senders, receivers): (_, Vec<_>) =
+        event_loops.handles().iter().map(|_| mpsc::unbounded_channel()).unzip();
+    let reactors: &Reactors = Box::leak(Box::new(Reactors { event_loops, senders }));
+    for (index, receiver) in receivers.into_iter().enumerate() {
+        let event_loop = &reactors.event_loops.handles()[index];
+        let _runtime_guard = event_loop.enter();
+        let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        // SAFETY: an `OwnedFd` keeps its descriptor open, and the reactor never replaces it.
+        let epoll = unsafe { AsyncFd::register_with_interest(epoll, Interest::READABLE) }?;
+        let wake_queue = WakeQueue::new(index, reactors.senders.len());
+        event_loop.spawn(async move {
+            tercet_data::register_serving_thread();
+            let worker = Worker::get_current(node, index);
+            let reactor = Reactor::new(worker, reactors, wake_queue, epoll, receiver);
+            tokio::task::spawn_local(reactor.run());
+        });
+    }
+    Ok(reactors)
 }
 
 async fn open_transport(

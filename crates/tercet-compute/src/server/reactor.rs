@@ -22,10 +22,10 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep};
 
-use super::AcceptedClient;
 use super::connection::{Connection, TurnEnd};
-use super::wake_queue::WakeQueue;
-use crate::event_loops::record_backlog;
+use super::wake_queue::{WakeQueue, WakeTarget};
+use super::{IncomingClient, Reactors};
+use crate::event_loops::{Affinity, record_backlog};
 use crate::replication::{BatchScheduler, NextRound};
 use crate::session::Session;
 use crate::worker::{TimeSlice, Worker};
@@ -62,11 +62,14 @@ struct Entry {
     /// Indexed by [`Queue`].
     is_queued: [bool; 3],
     coalescing_deadline: Option<Instant>,
+    affinity: Affinity,
+    wake_target: WakeTarget,
 }
 
 pub(super) struct Reactor {
     worker: &'static Worker,
-    accepted_clients: mpsc::UnboundedReceiver<AcceptedClient>,
+    reactors: &'static Reactors,
+    incoming_clients: mpsc::UnboundedReceiver<(IncomingClient, Affinity)>,
     epoll: AsyncFd<OwnedFd>,
     events: Vec<epoll::Event>,
     wake_queue: WakeQueue,
@@ -90,13 +93,15 @@ pub(super) struct Reactor {
 impl Reactor {
     pub fn new(
         worker: &'static Worker,
+        reactors: &'static Reactors,
         wake_queue: WakeQueue,
         epoll: AsyncFd<OwnedFd>,
-        accepted_clients: mpsc::UnboundedReceiver<AcceptedClient>,
+        incoming_clients: mpsc::UnboundedReceiver<(IncomingClient, Affinity)>,
     ) -> Self {
         Self {
             worker,
-            accepted_clients,
+            reactors,
+            incoming_clients,
             epoll,
             events: Vec::with_capacity(MAX_EVENT_COUNT),
             wake_queue,
@@ -110,11 +115,7 @@ impl Reactor {
             coalescing_deadlines: VecDeque::new(),
             timer: Box::pin(sleep(Duration::ZERO)),
             is_sleeping: false,
-            batch_scheduler: worker
-                .node
-                .ownership
-                .replicator
-                .create_batch_scheduler(worker.node.config.thread_count()),
+            batch_scheduler: worker.node.ownership.replicator.create_batch_scheduler(),
         }
     }
 
@@ -130,6 +131,7 @@ impl Reactor {
     /// Gives each queue one time slice. Ready if there is more to do.
     fn poll_round(&mut self, context: &mut Context) -> Poll<()> {
         let has_more_input = self.add_connections(context) | self.collect_events(context);
+        self.reactors.event_loops.report_load(self.worker.thread_index);
         let now = Instant::now();
         self.expire_coalescing_deadlines(now);
         self.wake_queue.take_woken(&mut self.woken_indexes);
@@ -157,28 +159,46 @@ impl Reactor {
     /// Returns whether more clients may be waiting.
     fn add_connections(&mut self, context: &mut Context) -> bool {
         for _ in 0..MAX_EVENT_COUNT {
-            let Poll::Ready(Some(client)) = self.accepted_clients.poll_recv(context) else {
+            let Poll::Ready(Some((client, affinity))) = self.incoming_clients.poll_recv(context)
+            else {
                 return false;
             };
-            let AcceptedClient { transport, endpoints, count_guard } = client;
-            let index = self.entries.vacant_key();
-            let interest = EventFlags::IN | EventFlags::OUT | EventFlags::RDHUP | EventFlags::ET;
-            let data = EventData::new_u64(index as u64);
-            if let Err(error) = epoll::add(&self.epoll, transport.get_stream(), data, interest) {
-                tracing::warn!(client = %endpoints.remote, %error, "cannot register a connection");
-                continue;
-            }
-            let waker = self.wake_queue.create_waker(index as u32);
-            let session = Session::new(self.worker, endpoints, waker);
-            self.entries.insert(Entry {
-                phase: Phase::Open(Box::new(Connection::new(transport, session, count_guard))),
-                events: EventFlags::empty(),
-                is_queued: [false; 3],
-                coalescing_deadline: None,
-            });
-            self.schedule(index, Queue::Ready);
+            self.add_connection(client, affinity);
         }
         true
+    }
+
+    fn add_connection(&mut self, client: IncomingClient, affinity: Affinity) {
+        let (connection, mut wake_target, events) = match client {
+            IncomingClient::Accepted { transport, endpoints, count_guard } => {
+                let wake_target = WakeTarget::new();
+                let session = Session::new(self.worker, endpoints, wake_target.create_waker());
+                (Connection::new(transport, session, count_guard), wake_target, EventFlags::empty())
+            }
+            IncomingClient::Moved { connection, wake_target, events } => {
+                (connection.map_session(|session| session.attach(self.worker)), wake_target, events)
+            }
+        };
+        let index = self.entries.vacant_key();
+        wake_target.redirect(self.wake_queue, index as u32);
+        let interest = EventFlags::IN | EventFlags::OUT | EventFlags::RDHUP | EventFlags::ET;
+        let data = EventData::new_u64(index as u64);
+        let result = epoll::add(&self.epoll, connection.transport.get_stream(), data, interest);
+        self.entries.insert(Entry {
+            phase: Phase::Open(Box::new(connection)),
+            events,
+            is_queued: [false; 3],
+            coalescing_deadline: None,
+            affinity,
+            wake_target,
+        });
+        match result {
+            Ok(()) => self.schedule(index, Queue::Ready),
+            Err(error) => {
+                tracing::warn!(%error, "cannot register a connection");
+                self.close_connection(index, Ok(()));
+            }
+        }
     }
 
     /// Returns whether the kernel may have more events. Otherwise `context` is registered for them.
@@ -262,6 +282,12 @@ impl Reactor {
                 self.close_connection(index, Ok(()));
                 continue;
             };
+            if self.reactors.event_loops.select_loop(entry.affinity) != self.worker.thread_index
+                && connection.session.can_detach()
+            {
+                self.move_connection(index);
+                continue;
+            }
             let buffer = &mut self.read_buffer[offset..][..MAX_READ_BYTES];
             let events = std::mem::replace(&mut entry.events, EventFlags::empty());
             match connection.receive_input(events, buffer) {
@@ -327,6 +353,21 @@ impl Reactor {
         }
     }
 
+    /// A connection moves only when it is due for a turn, so idle ones cost nothing.
+    #[cold]
+    fn move_connection(&mut self, index: usize) {
+        let Entry { phase: Phase::Open(connection), events, affinity, wake_target, .. } =
+            self.entries.remove(index)
+        else {
+            unreachable!("connection {index} is not open");
+        };
+        epoll::delete(&self.epoll, connection.transport.get_stream())
+            .expect("the socket is registered");
+        let connection = Box::new(connection.map_session(Session::detach));
+        self.reactors
+            .send_client(IncomingClient::Moved { connection, wake_target, events }, affinity);
+    }
+
     /// Starts or continues closing.
     #[cold]
     fn close_connection(&mut self, index: usize, result: io::Result<()>) {
@@ -339,7 +380,7 @@ impl Reactor {
             Phase::Closing(future) => future,
             Phase::Closed => unreachable!("connection {index} is closed and has an entry"),
         };
-        let waker = self.wake_queue.create_waker(index as u32);
+        let waker = entry.wake_target.create_waker();
         match future.as_mut().poll(&mut Context::from_waker(&waker)) {
             Poll::Pending => entry.phase = Phase::Closing(future),
             // Closing the socket has removed it from the epoll instance.

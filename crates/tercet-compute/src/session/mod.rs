@@ -29,7 +29,9 @@ mod retry_window;
 mod script_errors;
 mod self_redirect;
 mod state;
+mod transfer;
 
+use std::ops::Deref;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -50,6 +52,7 @@ use self::replies::ReplyQueue;
 use self::reroute::Reroute;
 use self::retry_order::ExpectedRetries;
 pub(crate) use self::state::{ReplyMode, SessionState};
+pub(crate) use self::transfer::DetachedSession;
 use crate::client_memory::UNCHARGED_BYTES;
 use crate::clients::{BlockState, Client, Endpoints};
 use crate::owned_command::{OwnedCommand, SharedInput};
@@ -73,19 +76,28 @@ enum BatchEnd {
 
 /// A driver calls [`Self::advance`] after each read and each wake-up, then sends
 /// [`Self::get_output`], until [`Self::is_finished`], and finally awaits [`Self::close`].
-pub(crate) struct Session {
-    worker: &'static Worker,
+///
+/// The type parameters let [`transfer`] require that the other fields are `Send`.
+pub(crate) struct Session<
+    W: Deref<Target = Worker> = &'static Worker,
+    O = Operation,
+    F = Rc<KeyFetch>,
+> {
+    worker: W,
     client: Arc<Client>,
     /// `None` while `operation` owns it.
-    state: Option<Box<SessionState>>,
-    operation: Option<Operation>,
+    state: Option<Box<SessionState<W>>>,
+    operation: Option<O>,
     /// `operation` is a [`delegation`]. Push messages wait, since they must not overtake its reply.
     is_delegating: bool,
+    /// An operation has just ended. Its slot's waiters on this thread get a turn before the next
+    /// request, which could lock the slot again.
+    is_yielding: bool,
     /// This session executes one request of another, and has no `input`.
     is_delegate: bool,
     rerouted_command: Option<Box<OwnedCommand>>,
-    awaited_fetch: Option<Rc<KeyFetch>>,
-    replies: ReplyQueue,
+    awaited_fetch: Option<F>,
+    replies: ReplyQueue<W>,
     memory_account: Arc<MemoryAccount>,
     sent_bytes: u64,
     parser: RequestParser,
@@ -135,6 +147,7 @@ impl Session {
             state: Some(state),
             operation: None,
             is_delegating: false,
+            is_yielding: false,
             is_delegate: false,
             rerouted_command: None,
             awaited_fetch: None,
@@ -181,9 +194,18 @@ impl Session {
     pub fn advance(&mut self, received: &[u8]) {
         let now = (!received.is_empty()).then(|| self.record_arrival(received));
         self.replies.start_batch();
+        let was_suspended = self.operation.is_some();
         self.poll_operation();
+        // After a reset, the send that ends this turn closes the connection.
+        self.is_yielding = was_suspended
+            && self.operation.is_none()
+            && received.is_empty()
+            && !self.input.is_empty()
+            && !self.client.is_reset.load(Relaxed);
         self.restore_rerouted_request();
-        if self.input.is_empty() {
+        if self.is_yielding {
+            self.client.waker.wake_by_ref();
+        } else if self.input.is_empty() {
             let consumed_length = self.execute_batch(received, None, now);
             self.input.extend_from_slice(&received[consumed_length..]);
         } else {
@@ -530,6 +552,7 @@ impl Session {
             BatchEnd::Interrupted => true,
         };
         has_command
+            && !self.is_yielding
             && !self.replies.is_full()
             && !self.client.is_close_requested()
             && self.state.as_ref().is_some_and(|state| {

@@ -21,7 +21,7 @@ use crate::slots::Access;
 
 pub(super) type Operation = Pin<Box<dyn Future<Output = Completion>>>;
 
-pub(super) struct Completion {
+pub(crate) struct Completion {
     pub state: Box<SessionState>,
     pub reply: Vec<u8>,
     pub dependency: Option<CommitDependency>,

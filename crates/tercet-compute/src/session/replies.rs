@@ -1,7 +1,7 @@
 //! A connection's output: encoded replies, released in order as the records they depend on commit.
 
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::sync::{Arc, Weak};
 use std::task::Poll;
 
@@ -39,8 +39,8 @@ struct PendingReply {
     request: PendingRequest,
 }
 
-pub(super) struct ReplyQueue {
-    worker: &'static Worker,
+pub(super) struct ReplyQueue<W: Deref<Target = Worker> = &'static Worker> {
+    pub worker: W,
     /// Borrowed from the worker's pool while there is output.
     buffer: Vec<u8>,
     sent_length: usize,
@@ -404,7 +404,7 @@ impl ReplyQueue {
     }
 }
 
-impl Drop for ReplyQueue {
+impl<W: Deref<Target = Worker>> Drop for ReplyQueue<W> {
     fn drop(&mut self) {
         self.worker.recycle_buffer(std::mem::take(&mut self.buffer));
         if let Some(deferred) = self.deferred.take() {

@@ -7,6 +7,7 @@ mod conditional_exec;
 mod confirmation;
 mod cross_slot;
 mod disconnection;
+mod event_loops;
 mod expensive_commands;
 mod forwarding;
 mod forwarding_history;

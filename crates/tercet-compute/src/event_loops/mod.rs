@@ -1,0 +1,187 @@
+//! The threads that serve clients, and which of them serves a connection.
+//!
+//! Loop 0 also has the connections to storage, so a lightly loaded node runs on that thread alone.
+
+mod balancer;
+
+use std::cell::Cell;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use crossbeam_utils::CachePadded;
+use parking_lot::Mutex;
+use tercet_log::Time;
+use tercet_net::clock::read_monotonic_ns;
+use tercet_net::threads::spawn_configured_runtime;
+use tokio::runtime::Handle;
+
+use self::balancer::{Balancer, LoadReport, REPORT_INTERVAL};
+
+/// This many active loops would contend for the writer's lock. So loop 0 then sends the records of
+/// all, and an additional loop takes its clients.
+const MIN_COUNT_FOR_DEDICATED_LOOP: usize = 4;
+
+thread_local! {
+    static HAS_BACKLOG: Cell<bool> = const { Cell::new(false) };
+    /// `HAS_BACKLOG` has been true since the last probe.
+    static IS_SATURATED: Cell<bool> = const { Cell::new(false) };
+    /// The sum of the times at which the thread woke, less those at which it went to sleep.
+    static IDLE_NS: Cell<u64> = const { Cell::new(0) };
+    /// When `IDLE_NS` was last reset.
+    static REPORT_TIME: Cell<Time> = Cell::new(Time(read_monotonic_ns()));
+}
+
+/// Records whether the calling event loop's round has left requests waiting.
+#[inline]
+pub(crate) fn record_backlog(has_backlog: bool) {
+    HAS_BACKLOG.set(has_backlog);
+    IS_SATURATED.set(IS_SATURATED.get() && has_backlog);
+}
+
+/// The number of loops of a node on which up to `thread_count` serve clients.
+pub(crate) fn count_event_loops(thread_count: usize) -> usize {
+    thread_count + usize::from(thread_count >= MIN_COUNT_FOR_DEDICATED_LOOP)
+}
+
+/// One single-threaded runtime per thread. A task on one may call `spawn_local`.
+pub struct EventLoops {
+    handles: Vec<Handle>,
+    thread_count: usize,
+    active_count: CachePadded<AtomicUsize>,
+    balancer: Mutex<Balancer>,
+}
+
+impl EventLoops {
+    pub fn start(thread_count: usize) -> io::Result<Self> {
+        let loop_count = count_event_loops(thread_count);
+        let balancer = Balancer::new(thread_count, loop_count, Time(read_monotonic_ns()));
+        Ok(Self {
+            handles: (0..loop_count).map(spawn_event_loop).collect::<io::Result<_>>()?,
+            thread_count,
+            active_count: AtomicUsize::new(1).into(),
+            balancer: balancer.into(),
+        })
+    }
+
+    pub fn handles(&self) -> &[Handle] {
+        &self.handles
+    }
+
+    /// The loop that has the connections to storage.
+    pub fn get_link_runtime(&self) -> &Handle {
+        &self.handles[0]
+    }
+
+    /// The number of loops that serve clients now.
+    #[inline]
+    pub fn get_active_count(&self) -> usize {
+        self.active_count.load(Relaxed)
+    }
+
+    #[inline]
+    pub fn is_link_loop_dedicated(&self) -> bool {
+        self.get_active_count() >= MIN_COUNT_FOR_DEDICATED_LOOP
+    }
+
+    /// The index of the loop that should serve a connection now.
+    #[inline]
+    pub(crate) fn select_loop(&self, affinity: Affinity) -> usize {
+        affinity.select_loop(self.get_active_count(), self.thread_count)
+    }
+
+    /// Passes the utilization of the calling loop, with all of its tasks, to the balancer.
+    #[inline]
+    pub(crate) fn report_load(&self, loop_index: usize) {
+        let now = Time(read_monotonic_ns());
+        let elapsed = now.duration_since(REPORT_TIME.get());
+        if elapsed >= REPORT_INTERVAL {
+            REPORT_TIME.set(now);
+            let idle_time = Duration::from_nanos(IDLE_NS.take());
+            let report = LoadReport { busy_time: elapsed.saturating_sub(idle_time), idle_time };
+            let mut balancer = self.balancer.lock();
+            let count = balancer.record_load(loop_index, report, now);
+            // A store would take the cache line from every loop.
+            if count != self.get_active_count() {
+                self.active_count.store(count, Relaxed);
+            }
+        }
+    }
+
+    /// Completes once every loop has run a task that was queued after this call. Returns whether
+    /// all that can serve clients at once have had a backlog ever since the previous call.
+    pub async fn probe(self: &Arc<Self>) -> bool {
+        let tasks = Vec::from_iter(self.handles.iter().enumerate().map(|(index, handle)| {
+            let event_loops = self.clone();
+            handle.spawn(async move {
+                // A loop without requests has no rounds.
+                event_loops.report_load(index);
+                IS_SATURATED.replace(HAS_BACKLOG.get())
+            })
+        }));
+        let mut saturated_count = 0;
+        for task in tasks {
+            let is_saturated = task.await.expect("event loops run until the process exits");
+            saturated_count += usize::from(is_saturated);
+        }
+        saturated_count >= self.thread_count
+    }
+}
+
+/// Selects a connection's loop for each number of active loops.
+#[derive(Clone, Copy)]
+pub(crate) struct Affinity {
+    /// Below `--threads`. A new connection gets the group that has the fewest.
+    pub group: u32,
+    /// Numbers the connections of the group.
+    pub sequence_number: u32,
+}
+
+impl Affinity {
+    #[inline]
+    fn select_loop(self, active_count: usize, thread_count: usize) -> usize {
+        let index = match self.group as usize {
+            group if group < active_count => group,
+            group => (group + self.sequence_number as usize) % active_count,
+        };
+        let is_displaced = index == 0 && active_count >= MIN_COUNT_FOR_DEDICATED_LOOP;
+        if is_displaced { thread_count } else { index }
+    }
+}
+
+fn spawn_event_loop(index: usize) -> io::Result<Handle> {
+    spawn_configured_runtime(format!("event-loop-{index}"), |builder| {
+        // By default, a task that another thread has woken waits for 31 local ones.
+        builder
+            .global_queue_interval(2)
+            .on_thread_park(|| IDLE_NS.set(IDLE_NS.get().wrapping_sub(read_monotonic_ns())))
+            .on_thread_unpark(|| IDLE_NS.set(IDLE_NS.get().wrapping_add(read_monotonic_ns())));
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn active_loops_get_equal_shares_and_a_dedicated_loop_gets_none() {
+        const GROUP_SIZE: u32 = 840;
+        for thread_count in 1..=8 {
+            for active_count in 1..=thread_count {
+                let mut counts = vec![0; count_event_loops(thread_count)];
+                for group in 0..thread_count as u32 {
+                    for sequence_number in 0..GROUP_SIZE {
+                        let affinity = Affinity { group, sequence_number };
+                        counts[affinity.select_loop(active_count, thread_count)] += 1;
+                    }
+                }
+                assert_eq!(counts[0] == 0, active_count >= MIN_COUNT_FOR_DEDICATED_LOOP);
+                counts.retain(|&count| count > 0);
+                let share = GROUP_SIZE as usize * thread_count / active_count;
+                assert_eq!(counts, vec![share; active_count]);
+            }
+        }
+    }
+}
