@@ -18,7 +18,7 @@ use crate::faults::{
 };
 use crate::sequences::inject_owner_faults;
 
-/// The name and version that each client reports. The last two are never forwarded.
+/// The name and version that each client reports. The last one is never forwarded.
 const LIBRARIES: [(&str, &str); 7] = [
     ("ioredis", "5.11.1"),
     ("node-redis", "6.4.0"),
@@ -26,7 +26,7 @@ const LIBRARIES: [(&str, &str); 7] = [
     ("SE.Redis", "2.8.58"),
     ("Lettuce", "6.3.2"),
     ("unknown", "1"),
-    ("unknown", "2"),
+    ("rueidis", "1.0.81"),
 ];
 const KEY_COUNT: usize = 600;
 /// Makes the lists exceed a memory limit of 1 MB per node.
@@ -107,6 +107,11 @@ fn encode_operation(
     1
 }
 
+/// Replaces a retryable error for a library that would then repeat an executed write.
+fn is_withheld_refusal(reply: &Value) -> bool {
+    reply.as_error().is_some_and(|error| error.starts_with("ERR The command was not executed"))
+}
+
 fn receive_outcome(connection: &mut Connection, reply_count: usize) -> Outcome {
     let replies = std::iter::from_fn(|| connection.receive().ok());
     let replies =
@@ -116,7 +121,9 @@ fn receive_outcome(connection: &mut Connection, reply_count: usize) -> Outcome {
     match (length, get_error_code(reply)) {
         (Some(length), _) => Outcome::Acknowledged(length as usize),
         (_, Some("UNKNOWNOUTCOME")) => Outcome::Unknown,
-        _ if replies.iter().any(is_retryable) => Outcome::Retryable,
+        _ if replies.iter().any(|reply| is_retryable(reply) || is_withheld_refusal(reply)) => {
+            Outcome::Retryable
+        }
         (_, Some("OOM" | "EXECABORT")) => Outcome::Refused,
         _ => panic!("unexpected replies: {replies:?}"),
     }
