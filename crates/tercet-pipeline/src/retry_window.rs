@@ -22,14 +22,18 @@ pub enum FailoverRetry {
     Within(Duration),
     /// The same. Also, until a redirect updates its map, it sends each request for a failed node's
     /// slots to a random node. An idle client starts that at any later time.
-    OnRandomNodes(Duration),
+    OnRandomNodes {
+        duration: Duration,
+        /// Replaces `duration` after a node has left requests unanswered.
+        duration_after_silence: Duration,
+    },
 }
 
 impl FailoverRetry {
     pub fn get_duration(self) -> Duration {
         match self {
             Self::Unguarded => Duration::ZERO,
-            Self::Within(duration) | Self::OnRandomNodes(duration) => duration,
+            Self::Within(duration) | Self::OnRandomNodes { duration, .. } => duration,
         }
     }
 }
@@ -71,11 +75,12 @@ impl RetryWindow {
         arrival: Time,
         now: Time,
     ) -> bool {
-        let (FailoverRetry::Within(duration) | FailoverRetry::OnRandomNodes(duration)) = retry
+        let (FailoverRetry::Within(duration) | FailoverRetry::OnRandomNodes { duration, .. }) =
+            retry
         else {
             return false;
         };
-        if let (FailoverRetry::OnRandomNodes(_), Some(takeover_time)) =
+        if let (FailoverRetry::OnRandomNodes { .. }, Some(takeover_time)) =
             (retry, recovery.takeover_time)
         {
             if takeover_time > self.known_until {
@@ -140,7 +145,8 @@ mod tests {
     use super::*;
 
     const DURATION: Duration = Duration::from_secs(1);
-    const SCATTERED: FailoverRetry = FailoverRetry::OnRandomNodes(DURATION);
+    const SCATTERED: FailoverRetry =
+        FailoverRetry::OnRandomNodes { duration: DURATION, duration_after_silence: DURATION };
 
     fn make_time(milliseconds: u64) -> Time {
         Time(0) + Duration::from_millis(milliseconds)

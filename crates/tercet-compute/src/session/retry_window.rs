@@ -2,9 +2,10 @@
 
 use tercet_commands::{CommandResult, Handler, ServerCommand};
 use tercet_log::{Slot, Time};
-use tercet_pipeline::{FailoverRetry, make_retry_window_error};
+use tercet_pipeline::{FailoverRetry, make_retry_window_error, marks_repeatable_script};
 
 use super::SessionState;
+use super::refusals::is_exec;
 use crate::owned_command::OwnedCommand;
 use crate::replication::read_time;
 
@@ -35,8 +36,23 @@ impl SessionState {
             command.slot == Some(slot)
                 && matches!(command.spec.handler, Handler::Server(ServerCommand::Watch))
         };
+        let is_repeatable = |command: &OwnedCommand| {
+            matches!(
+                command.spec.handler,
+                Handler::Server(ServerCommand::Eval | ServerCommand::EvalSha)
+            ) && command.spec.get_keys(&command.get_arguments()).any(marks_repeatable_script)
+        };
+        let iter_commands = || commands.iter().copied().flatten();
+        let delay = self.client.get_profile().transaction_retry_delay;
+        let is_delayed = !delay.is_zero() && self.client.find_last_command().is_some_and(is_exec);
+        let arrival = if is_delayed {
+            Time(arrival.0.saturating_sub(delay.as_nanos() as u64))
+        } else {
+            arrival
+        };
         if self.is_in_retry_window(slot, arrival)
-            && !commands.iter().copied().flatten().any(is_watch)
+            && !iter_commands().any(is_watch)
+            && !(iter_commands().next().is_some() && iter_commands().all(is_repeatable))
         {
             return Err(make_retry_window_error(slot));
         }

@@ -15,7 +15,13 @@ pub const STACK_EXCHANGE_CHANNEL: &[u8] = b"__Booksleeve_MasterChanged";
 const IDLE_TIME: Duration = Duration::from_millis(800);
 
 /// For libraries that retry about every 100 ms.
-const PROMPT_RANDOM_RETRY: FailoverRetry = FailoverRetry::OnRandomNodes(Duration::from_secs(1));
+const PROMPT_RETRY_DURATION: Duration = Duration::from_secs(1);
+
+/// Whether a script with `key` is one by which a BullMQ worker takes, keeps or ends a job. Such a script
+/// checks the job's lock, so a retry is harmless. After an error, the job would stall and run again.
+pub fn marks_repeatable_script(key: &[u8]) -> bool {
+    key.ends_with(b":stalled")
+}
 
 /// What a connection has revealed about its library.
 #[derive(Default)]
@@ -68,6 +74,7 @@ const CONFORMING: ClientProfile = ClientProfile {
     forwarding: None,
     self_redirect_retry: SelfRedirectRetry::Unsupported,
     failover_retry: FailoverRetry::Unguarded,
+    transaction_retry_delay: Duration::ZERO,
     callers: Callers::Several,
     unconfirmed_error: UnconfirmedError::ClusterDown,
     move_policy: MovePolicy::Unsubscribe,
@@ -114,7 +121,12 @@ const FRED: ClientProfile = ClientProfile {
 };
 
 const GLIDE: ClientProfile = ClientProfile {
-    failover_retry: PROMPT_RANDOM_RETRY,
+    // It repeats no request that has timed out.
+    failover_retry: FailoverRetry::OnRandomNodes {
+        duration: PROMPT_RETRY_DURATION,
+        duration_after_silence: PROMPT_RETRY_DURATION,
+    },
+    repeats_queued_commands_singly: true,
     // Its requests time out after 250 ms.
     unconfirmed_error: UnconfirmedError::RedirectIfIdle(Duration::from_millis(100)),
     move_policy: MovePolicy::KeepUntilDrain,
@@ -124,6 +136,8 @@ const GLIDE: ClientProfile = ClientProfile {
 };
 
 const GO_REDIS: ClientProfile = ClientProfile {
+    // It first tries to connect to the failed node, twice for 0.4 s.
+    failover_retry: FailoverRetry::Within(Duration::from_millis(1500)),
     // It asks for maintenance pushes, but by default does not act on them.
     self_redirect_retry: SelfRedirectRetry::InOrder,
     callers: Callers::One,
@@ -139,7 +153,14 @@ const UNNAMED_GO_REDIS: ClientProfile =
     ClientProfile { repeats_pipeline_after_first_error: true, ..UNNAMED };
 
 const IOREDIS: ClientProfile = ClientProfile {
-    failover_retry: PROMPT_RANDOM_RETRY,
+    // Its retries await a reload of the map, which takes 1 s for each silent node that it asks. It
+    // closes the connection to such a node, and repeats those requests, 2 s after that.
+    failover_retry: FailoverRetry::OnRandomNodes {
+        duration: PROMPT_RETRY_DURATION,
+        duration_after_silence: Duration::from_millis(3500),
+    },
+    // It does so if MULTI is in upper case.
+    repeats_queued_commands_singly: true,
     pipeline_retry: PipelineRetry::WholeIfErrorsAreEqual,
     forwarding: Some(Policy::MultiSlotPipelines),
     self_redirect_retry: SelfRedirectRetry::OnNewConnection,
@@ -151,6 +172,7 @@ const IOREDIS: ClientProfile = ClientProfile {
 };
 
 const IOREDIS_5: ClientProfile = ClientProfile {
+    repeats_queued_commands_singly: false,
     // It repeats the read on the same connection, behind the writes that it has sent meanwhile.
     self_redirect_retry: SelfRedirectRetry::Unsupported,
     // It can also take `sunsubscribe` for a reply, and throw an uncaught exception.
@@ -218,6 +240,9 @@ const REDIS_RB_4: ClientProfile = ClientProfile {
 
 /// It follows a self-redirect, but stops all its requests if it then asks a silent node for the map.
 const REDIS_RS: ClientProfile = ClientProfile {
+    // Its retries are 1.28 s apart.
+    failover_retry: FailoverRetry::Within(Duration::from_millis(1500)),
+    routes_watch_separately: true,
     pipeline_retry: PipelineRetry::WholeAfterAnyRefusal,
     forwarding: Some(Policy::AfterWrite),
     unconfirmed_error: UnconfirmedError::RedirectIfIdle(IDLE_TIME),
@@ -231,6 +256,10 @@ const STACK_EXCHANGE: ClientProfile =
 const VALKEY_PY: ClientProfile = ClientProfile {
     // Its backoff, and its pause between two reloads of the map, reach 1 s each.
     failover_retry: FailoverRetry::Within(Duration::from_millis(2500)),
+    // A transaction reloads the map only after every fifth failure, and the tenth can come after 5.3 s.
+    transaction_retry_delay: Duration::from_secs(3),
+    // It does so if MULTI and EXEC are commands of a plain pipeline.
+    repeats_queued_commands_singly: true,
     callers: Callers::One,
     move_policy: MovePolicy::Keep,
     shard_subscriber: ShardSubscriber::AnyNode,

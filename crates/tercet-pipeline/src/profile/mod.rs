@@ -6,7 +6,7 @@ mod libraries;
 use std::time::Duration;
 
 pub use self::fingerprint::Fingerprint;
-pub use self::libraries::{ClientIdentity, STACK_EXCHANGE_CHANNEL};
+pub use self::libraries::{ClientIdentity, STACK_EXCHANGE_CHANNEL, marks_repeatable_script};
 use crate::{FailoverRetry, Policy};
 
 /// What the library sends again after a part of a pipeline was refused.
@@ -89,6 +89,8 @@ pub struct ClientProfile {
     pub forwarding: Option<Policy>,
     pub self_redirect_retry: SelfRedirectRetry,
     pub failover_retry: FailoverRetry,
+    /// How much later than `failover_retry` says it can repeat a transaction.
+    pub transaction_retry_delay: Duration,
     pub callers: Callers,
     pub unconfirmed_error: UnconfirmedError,
     pub move_policy: MovePolicy,

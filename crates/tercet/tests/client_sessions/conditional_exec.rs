@@ -221,3 +221,13 @@ fn concurrent_compare_and_sets_lose_no_update() {
     });
     Client::connect_to_first(&cluster).assert_replies("GET n", "'400'");
 }
+
+/// After a redirect for a queued command, these libraries would send it alone, without its condition.
+#[test]
+fn only_exec_is_redirected_if_a_library_would_repeat_the_queued_commands_singly() {
+    let cluster = Cluster::start();
+    for library in ["GlidePy", "ioredis", "redis-py", "valkey-py"] {
+        let mut client = Client::connect_to_owner(&cluster, "b").set_library(library, "8.0.0");
+        client.assert_replies("MULTI\nSET a 1\nEXEC XX a", "+OK | +QUEUED | -MOVED...");
+    }
+}

@@ -403,8 +403,8 @@ fn transaction_in_a_forwarded_ioredis_pipeline_is_forwarded_too() {
     let mut client = connect_as(&cluster, "ioredis", "6.2.0");
     client.assert_replies("INCR b\nMULTI\nINCR b\nEXEC", "1 | +OK | +QUEUED | [2]");
     wait_until("the client learns of the owner", DEFAULT_TIMEOUT, || {
-        client.assert_replies("MULTI\nINCR b\nEXEC", "+OK");
-        [(); 2].map(|()| client.receive())[0].as_error().is_some()
+        client.assert_replies("MULTI\nINCR b\nEXEC", "+OK | +QUEUED");
+        client.receive().as_error().is_some_and(|error| error.starts_with("MOVED"))
     });
 }
 

@@ -39,7 +39,7 @@ fn kill_owner(cluster: &Cluster) {
 fn only_writes_of_retrying_libraries_for_the_slots_of_a_takeover_are_refused() {
     let cluster = Cluster::start();
     let [scripts, transactions, glide, unaffected @ ..] =
-        ["ioredis", "ioredis", "GlidePy", "node-redis", "go-redis", "redis-rs", "unknown"]
+        ["ioredis", "ioredis", "GlidePy", "node-redis", "rueidis", "jedis", "unknown"]
             .map(|library| connect_to_others(&cluster, library));
     kill_owner(&cluster);
     for clients in unaffected {
@@ -47,6 +47,11 @@ fn only_writes_of_retrying_libraries_for_the_slots_of_a_takeover_are_refused() {
     }
     let [mut client, _] = select_clients(&cluster, scripts);
     client.assert_replies("EVAL 'return redis.call(\"INCR\", KEYS[1])' 1 a", REFUSED);
+    // BullMQ's workers declare such a key.
+    client.assert_replies(
+        "EVAL 'return redis.call(\"INCR\", KEYS[1])' 2 {a}:active {a}:stalled",
+        "1",
+    );
     let [mut client, _] = select_clients(&cluster, transactions);
     client.assert_replies("MULTI\nINCR a\nEXEC", &format!("+OK | +QUEUED | {REFUSED}"));
     client.assert_replies("WATCH a\nMULTI\nINCRBY a 0\nEXEC", "+OK | +OK | +QUEUED | [0]");
