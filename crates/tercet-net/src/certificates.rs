@@ -6,6 +6,8 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use parking_lot::Mutex;
+use tokio_rustls::rustls::client::WebPkiServerVerifier;
+use tokio_rustls::rustls::client::danger::ServerCertVerifier;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
@@ -16,7 +18,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use x509_parser::error::X509Error;
 
 use crate::clock::read_wall_clock_ms;
-use crate::credentials::name_file_in_error;
+use crate::credentials::{NODE_NAME, name_file_in_error};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -44,6 +46,8 @@ pub struct TlsSettings {
     pub validity: Validity,
     certificates: Vec<CertificateDer<'static>>,
     verifier: Arc<dyn ClientCertVerifier>,
+    /// That of `connector`.
+    server_verifier: Option<Arc<WebPkiServerVerifier>>,
 }
 
 /// The last usable version of [`TlsFiles`]. Clones share it.
@@ -124,10 +128,17 @@ impl TlsFiles {
             if now_ms > validity.expiry_time_ms {
                 return Err("the certificate has expired".into());
             }
-            if self.is_mutual {
+            if let Some(server_verifier) = &settings.server_verifier {
                 let (certificate, chain) = (&settings.certificates[0], &settings.certificates[1..]);
                 let now = UnixTime::since_unix_epoch(Duration::from_millis(now_ms));
                 settings.verifier.verify_client_cert(certificate, chain, now)?;
+                server_verifier.verify_server_cert(
+                    certificate,
+                    chain,
+                    &NODE_NAME.try_into()?,
+                    &[],
+                    now,
+                )?;
             }
             Ok(())
         })?;
@@ -154,16 +165,25 @@ impl TlsFiles {
                 .with_safe_default_protocol_versions()?
                 .with_client_cert_verifier(verifier.clone())
                 .with_single_cert(certificates.clone(), key.clone_key())?;
-            let mut connector = None;
+            let (mut connector, mut server_verifier) = (None, None);
             if let Some(authorities) = authorities.filter(|_| self.is_mutual) {
+                let builder =
+                    WebPkiServerVerifier::builder_with_provider(authorities, provider.clone());
                 let client_config = ClientConfig::builder_with_provider(provider)
                     .with_safe_default_protocol_versions()?
-                    .with_root_certificates(authorities)
+                    .with_webpki_verifier(server_verifier.insert(builder.build()?).clone())
                     .with_client_auth_cert(certificates.clone(), key)?;
                 connector = Some(Arc::new(client_config).into());
             }
             let acceptor = Arc::new(server_config).into();
-            Ok(TlsSettings { acceptor, connector, validity, certificates, verifier })
+            Ok(TlsSettings {
+                acceptor,
+                connector,
+                validity,
+                certificates,
+                verifier,
+                server_verifier,
+            })
         })
     }
 }
@@ -212,6 +232,31 @@ fn load_authorities(path: &Path) -> io::Result<Arc<RootCertStore>> {
 mod tests {
     use super::*;
     use crate::credentials::{AUTHORITY_FILE, create_credentials};
+
+    #[test]
+    fn node_certificate_is_replaced_only_by_one_that_both_sides_accept() {
+        use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+
+        let directory = tempfile::tempdir().unwrap();
+        let [certificate_path, key_path] =
+            ["node.pem", "key.pem"].map(|name| directory.path().join(name));
+        let authority_path = Some(certificate_path.clone());
+        let files = TlsFiles { certificate_path, key_path, authority_path, is_mutual: true };
+        for (name, usages, is_usable) in [
+            (NODE_NAME, vec![ClientAuth, ServerAuth], true),
+            ("other.example.com", vec![ClientAuth, ServerAuth], false),
+            (NODE_NAME, vec![ClientAuth], false),
+            (NODE_NAME, vec![ServerAuth], false),
+        ] {
+            let mut parameters = rcgen::CertificateParams::new([name.to_owned()]).unwrap();
+            parameters.extended_key_usages = usages.clone();
+            let key = rcgen::KeyPair::generate().unwrap();
+            fs::write(&files.certificate_path, parameters.self_signed(&key).unwrap().pem())
+                .unwrap();
+            fs::write(&files.key_path, key.serialize_pem()).unwrap();
+            assert_eq!(files.load_replacement().is_ok(), is_usable, "{name} for {usages:?}");
+        }
+    }
 
     #[test]
     fn loads_authority_appended_without_a_newline_or_with_a_byte_order_mark() {
