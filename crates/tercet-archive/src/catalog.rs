@@ -11,8 +11,8 @@ use tercet_cluster::ClusterId;
 
 use crate::failure::is_damage;
 use crate::format::{
-    Frame, Manifest, decode_object, format_manifest_path, format_time, is_object_name,
-    parse_backup_name, parse_continuation_path,
+    Checkpoint, Frame, Manifest, decode_object, format_checkpoint_path, format_manifest_path,
+    format_time, is_object_name, parse_backup_name, parse_continuation_path,
 };
 use crate::location::Location;
 use crate::metadata_history::MetadataHistory;
@@ -94,6 +94,16 @@ pub async fn find_last_increment(location: &Location, name: &str) -> Result<Opti
     let names = location.list_names(&format!("{name}/manifests")).await?;
     let names = names.iter().filter(|name| is_object_name("manifests", name));
     Ok(names.filter_map(|name| name.parse().ok()).max())
+}
+
+/// Returns the checkpoint of `increment`, or of a later one. Only a continuous backup has any.
+pub async fn read_checkpoint(
+    location: &Location,
+    name: &str,
+    increment: usize,
+) -> Result<Checkpoint> {
+    let path = format_checkpoint_path(name, increment);
+    decode_object(&path, &location.read_object(&path).await?, Checkpoint::decode)
 }
 
 /// Also returns the size of the object.

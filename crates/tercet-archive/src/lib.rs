@@ -25,6 +25,6 @@ mod table;
 pub use failure::is_damage;
 pub use item::{Item, LogRecord, Position};
 pub use location::{Location, LocationArgs, LocationOptions};
-pub use log::{LogRange, find_log_ranges};
+pub use log::LogRange;
 pub use replay::{plan_batches, replay_batch};
 pub use table::{apply_effect, apply_effects, visit_keys};

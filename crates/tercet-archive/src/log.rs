@@ -7,7 +7,7 @@ use futures_util::{Stream, StreamExt};
 use tercet_cluster::ClusterId;
 use tercet_log::{Lsn, Slot};
 
-use crate::catalog::{Backup, find_latest_path, list_backup_names};
+use crate::catalog::{Backup, find_last_increment, find_latest_path, read_checkpoint};
 use crate::format::{SlotGroup, get_slot_group};
 use crate::replay::read_extents;
 use crate::{Item, Location, is_damage};
@@ -20,26 +20,33 @@ pub struct LogRange {
     pub slots: BTreeSet<Slot>,
 }
 
-/// Returns ranges that have each slot's records after its LSN, as far as any backup has them. A slot
-/// whose LSN precedes all backups is in no range. Only continuous backups of format 3 are used.
-pub async fn find_log_ranges(
-    location: &Location,
-    cluster_id: ClusterId,
-    mut lsns: BTreeMap<Slot, Lsn>,
-) -> Result<Vec<LogRange>> {
-    let mut ranges = Vec::new();
-    for name in list_backup_names(location).await?.into_iter().rev() {
-        if lsns.is_empty() {
-            break;
-        }
-        let backup = match load_own_backup(location, cluster_id, name).await {
-            Err(error) if is_damage(&error) => {
-                tracing::warn!("skipping a damaged backup: {error:#}");
-                continue;
-            }
-            result => result?,
+impl LogRange {
+    /// Selects the slots whose record after `lsns` the backup `name` may have. Only a continuous backup
+    /// of format 3 has any.
+    pub async fn find(
+        location: &Location,
+        cluster_id: ClusterId,
+        name: &str,
+        mut lsns: BTreeMap<Slot, Lsn>,
+    ) -> Result<Option<Self>> {
+        let latest = find_latest_path(location, name).await?;
+        let Some((path, _)) = latest.filter(|(_, last)| last.cluster_id == cluster_id.0) else {
+            return Ok(None);
         };
-        let Some(backup) = backup else { continue };
+        let Some(last_increment) = find_last_increment(location, &path).await? else {
+            return Ok(None);
+        };
+        // This only avoids reading a backup that ends too early.
+        match read_checkpoint(location, &path, last_increment).await {
+            Ok(end) => lsns.retain(|slot, lsn| end.lsns.get(slot) > Some(&Some(*lsn))),
+            Err(error) if is_damage(&error) => {}
+            Err(error) => return Err(error),
+        }
+        if lsns.is_empty() {
+            return Ok(None);
+        }
+        let Some(mut backup) = Backup::load(location, path).await? else { return Ok(None) };
+        backup.read_error.take().filter(|error| !is_damage(error)).map_or(Ok(()), Err)?;
         let (mut slots, mut first_increment) = (BTreeSet::new(), 0);
         for (increment, manifest) in backup.manifests.iter().enumerate().rev() {
             let Some(index) = &manifest.lsn_index else { continue };
@@ -51,25 +58,9 @@ pub async fn find_log_ranges(
                 first_increment = increment + 1;
             }
         }
-        if !slots.is_empty() {
-            ranges.push(LogRange { backup, first_increment, slots });
-        }
+        Ok((!slots.is_empty()).then_some(Self { backup, first_increment, slots }))
     }
-    Ok(ranges)
-}
 
-async fn load_own_backup(
-    location: &Location,
-    cluster_id: ClusterId,
-    name: String,
-) -> Result<Option<Backup>> {
-    match find_latest_path(location, &name).await? {
-        Some((path, last)) if last.cluster_id == cluster_id.0 => Backup::load(location, path).await,
-        _ => Ok(None),
-    }
-}
-
-impl LogRange {
     /// Yields the items of one frame at a time. They include those of neighboring slots, earlier
     /// records, and the snapshots of a gap.
     pub fn read_items<'a>(

@@ -171,10 +171,8 @@ mod tests {
             Copier::new(NodeId(2), [(0, create_progress(4)), (1, create_progress(5))].into(), None);
         for slot in [0, 1] {
             copier.handle_item(ReadItem::Failed { slot, error: ReadError::TooOld }).unwrap();
+            copier.get_progress(slot).unwrap().discard_expired_position();
         }
-        assert_eq!(
-            [0, 1].map(|slot| copier.slots[&slot].is_next_record_missing_twice()),
-            [true, false]
-        );
+        assert_eq!([0, 1].map(|slot| copier.slots[&slot].read_lsn), [None, Some(5)]);
     }
 }

@@ -126,10 +126,12 @@ impl SlotProgress {
         node.filter(|_| !std::mem::replace(&mut self.has_asked_third_node, true))
     }
 
-    /// Makes the slot take a snapshot.
-    pub fn discard_position(&mut self) {
-        (self.read_lsn, self.read_epoch) = (None, None);
-        self.clear_too_old_nodes();
+    /// Makes the slot take a snapshot, unless its next record has been found or is not needed.
+    pub fn discard_expired_position(&mut self) {
+        if self.is_next_record_missing_twice() {
+            (self.read_lsn, self.read_epoch) = (None, None);
+            self.clear_too_old_nodes();
+        }
     }
 
     pub fn clear_too_old_nodes(&mut self) {
@@ -234,7 +236,7 @@ mod tests {
     }
 
     #[test]
-    fn third_replica_is_asked_once() {
+    fn third_replica_is_asked_once_before_a_snapshot() {
         for (is_down, expected_nodes) in [(false, &[NodeId(3)][..]), (true, &[])] {
             let (mut topology, mut probes) = (Topology::default(), Probes::default());
             for id in [1, 2, 3].map(NodeId) {
@@ -248,6 +250,8 @@ mod tests {
                 SlotProgress { read_lsn: Some(4), too_old_nodes, ..SlotProgress::default() };
             let nodes = std::iter::from_fn(|| progress.select_third_node(&topology, &probes));
             assert_eq!(Vec::from_iter(nodes.take(2)), expected_nodes);
+            progress.discard_expired_position();
+            assert!(progress == SlotProgress::default());
         }
     }
 

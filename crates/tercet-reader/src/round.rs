@@ -176,9 +176,7 @@ impl Source {
             tracing::warn!("cannot read the backup: {error:#}");
         }
         for (_, progress) in slots.iter_mut().filter(|(slot, _)| expired_slots.contains(slot)) {
-            if progress.is_next_record_missing_twice() {
-                progress.discard_position();
-            }
+            progress.discard_expired_position();
         }
         Ok(output)
     }

@@ -1,10 +1,10 @@
 //! Finds where a new command can continue the backups of earlier ones.
 
 use anyhow::{Context, Result, ensure};
-use tercet_archive::catalog::{find_last_increment, find_latest_path, list_backup_names};
-use tercet_archive::format::{
-    Checkpoint, decode_object, format_checkpoint_path, format_continuation_path,
+use tercet_archive::catalog::{
+    find_last_increment, find_latest_path, list_backup_names, read_checkpoint,
 };
+use tercet_archive::format::{Checkpoint, format_continuation_path};
 use tercet_archive::{Location, is_damage};
 use tercet_cluster::ClusterId;
 
@@ -45,8 +45,7 @@ pub async fn acquire_continuation(
     path: &str,
     last_increment: usize,
 ) -> Result<(Reservation, Checkpoint)> {
-    let name = format_checkpoint_path(path, last_increment);
-    let checkpoint = decode_object(&name, &location.read_object(&name).await?, Checkpoint::decode)?;
+    let checkpoint = read_checkpoint(location, path, last_increment).await?;
     ensure!(
         checkpoint.next_increment <= last_increment + 1,
         "the checkpoint of {path} is later than its manifest {last_increment}"

@@ -1,6 +1,8 @@
 //! The library that reads the log, against real clusters.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
 
 use anyhow::Result;
 use tercet_archive::{Location, LocationArgs, LocationOptions, apply_effects};
@@ -148,13 +150,19 @@ fn loss_of_a_delivered_record_is_a_gap() {
     assert_eq!(consumer.get_string("key").unwrap(), "lost");
 }
 
+fn start_cluster_with_short_log() -> Cluster {
+    let builder = Cluster::builder().compute_nodes(1);
+    builder.env("TERCET_MAX_RETAINED_WAL", "0").env("TERCET_MEMTABLE_SIZE", "1MiB").start()
+}
+
+fn open_archive(location: String) -> Location {
+    let options = LocationOptions { s3_role_credentials: false, location_timeout: DEFAULT_TIMEOUT };
+    Location::open(&LocationArgs { location, options }, false).unwrap()
+}
+
 #[test]
 fn expired_log_is_a_gap_unless_the_backups_have_it() {
-    let mut cluster = Cluster::builder()
-        .compute_nodes(1)
-        .env("TERCET_MAX_RETAINED_WAL", "0")
-        .env("TERCET_MEMTABLE_SIZE", "1MiB")
-        .start();
+    let mut cluster = start_cluster_with_short_log();
     let (mut client, mut too_early) = (cluster.connect(), Consumer::connect(&cluster));
     call_all(&mut client, &["SET {counter:0}early value"]);
     let archiver = Archiver::start(&mut cluster, "500ms");
@@ -171,9 +179,7 @@ fn expired_log_is_a_gap_unless_the_backups_have_it() {
     fill_log(&cluster);
     increment_counters(&mut client);
 
-    let options = LocationOptions { s3_role_credentials: false, location_timeout: DEFAULT_TIMEOUT };
-    let archive =
-        Location::open(&LocationArgs { location: archiver.location, options }, false).unwrap();
+    let archive = open_archive(archiver.location);
     for consumer in [&mut too_early, &mut without_backup, &mut consumer] {
         consumer.positions.remove(&hash_slot(b"filler"));
     }
@@ -182,4 +188,40 @@ fn expired_log_is_a_gap_unless_the_backups_have_it() {
     let gap: LogGap = too_early.catch_up().unwrap_err().downcast().unwrap();
     assert_eq!(gap.slot, hash_slot(b"counter:0"));
     consumer.assert_counters_equal(4);
+}
+
+#[test]
+fn older_backup_supplies_what_a_stopped_or_damaged_one_lacks() {
+    let mut cluster = start_cluster_with_short_log();
+    let mut client = cluster.connect();
+    let [complete, damaged, stopped] = ["complete", "damaged", "stopped"].map(|name| {
+        let location = cluster.directory().join(name).display().to_string();
+        let arguments = ["backup", &location, "--continuous", "--archive-interval", "200ms"];
+        Archiver::spawn(&mut cluster, &arguments, &[])
+    });
+    let [mut damaged_only, mut consumer] = [(); 2].map(|()| Consumer::connect(&cluster));
+    increment_counters(&mut client);
+    stopped.stop(&mut cluster);
+    increment_counters(&mut client);
+    [&complete, &damaged].iter().for_each(|archiver| archiver.stop(&mut cluster));
+    fill_log(&cluster);
+
+    let find_backup = |archiver: &Archiver| {
+        fs::read_dir(&archiver.location).unwrap().next().unwrap().unwrap().path()
+    };
+    for object in fs::read_dir(find_backup(&damaged).join("data")).unwrap() {
+        let path = object.unwrap().path();
+        fs::write(&path, vec![0; fs::metadata(&path).unwrap().len() as usize]).unwrap();
+    }
+    for (consumer, archiver) in [(&mut damaged_only, &damaged), (&mut consumer, &complete)] {
+        consumer.positions.remove(&hash_slot(b"filler"));
+        consumer.source.archive = Some(open_archive(archiver.location.clone()));
+    }
+    let error = damaged_only.catch_up().unwrap_err();
+    assert!(error.is::<LogGap>(), "{error:#}");
+
+    for path in [&damaged, &stopped].map(find_backup) {
+        fs::rename(&path, Path::new(&complete.location).join(path.file_name().unwrap())).unwrap();
+    }
+    consumer.assert_counters_equal(2);
 }
