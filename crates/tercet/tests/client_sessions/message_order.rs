@@ -121,7 +121,7 @@ fn each_kind_of_message_gets_the_refusal_of_each_kind_of_write() {
         ("SET b 1", "-MOVED..."),
         ("GET b\nSET b 1", "-MOVED... | -MOVED..."),
         ("EVAL 'return 1' 1 b", "-MOVED..."),
-        ("MULTI\nSET b 1\nEXEC", "+OK | -MOVED... | -EXECABORT..."),
+        ("MULTI\nSET b 1\nEXEC", "+OK | +QUEUED | -MOVED..."),
     ];
     let messages = [
         ("SPUBLISH a 1".to_owned(), ""),

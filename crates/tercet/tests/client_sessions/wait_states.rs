@@ -120,7 +120,8 @@ fn connect_user(cluster: &Cluster, state: WaitState, event: Event, pipeline: &st
             let library = if pipeline.contains("MULTI") { "SE.Redis" } else { "Lettuce" };
             Client::connect_to_owner(cluster, "b").set_library(library, "6.3.2")
         }
-        KeyLoad => Client::connect_to_owner(cluster, "a").set_library("redis-rs", "1.8.0"),
+        // It waits for a load as redis-rs does, and its writes are not refused after the restart.
+        KeyLoad => Client::connect_to_owner(cluster, "a").set_library("unknown", "1"),
         _ => Client::connect_to_owner(cluster, "a"),
     };
     client.wait_for_reply("AUTH app x", "+OK");
