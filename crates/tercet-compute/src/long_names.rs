@@ -1,6 +1,7 @@
 //! Matches glob patterns against long keys and channels on other threads.
 
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tercet_commands::matches_glob;
 use tercet_net::threads::spawn_runtime;
@@ -12,6 +13,12 @@ const MAX_INLINE_NAME_BYTES: usize = 16 << 10;
 
 static RUNTIME: LazyLock<Option<Handle>> = LazyLock::new(|| spawn_runtime("glob".to_owned()).ok());
 static THREAD_PERMITS: Semaphore = Semaphore::const_new(8);
+static OFFLOADED_MATCH_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// The pairs of a pattern and a name that other threads have matched.
+pub(crate) fn get_offloaded_match_count() -> u64 {
+    OFFLOADED_MATCH_COUNT.load(Relaxed)
+}
 
 #[inline]
 pub(crate) fn is_long_name(name: &[u8]) -> bool {
@@ -40,6 +47,7 @@ async fn filter_on_thread(
 ) -> Vec<Vec<u8>> {
     let _permit = THREAD_PERMITS.acquire().await;
     let task = RUNTIME.clone().unwrap_or_else(Handle::current).spawn_blocking(move || {
+        OFFLOADED_MATCH_COUNT.fetch_add(items.len() as u64, Relaxed);
         items.retain(|item| is_match(item));
         items
     });

@@ -135,6 +135,7 @@ fn write_stats(node: &Node, report: &mut Report) {
     for (total, name, ..) in Total::DESCRIPTIONS {
         report.add_field(name, statistics.get_total(total));
     }
+    report.add_field("offloaded_matches", crate::long_names::get_offloaded_match_count());
     // A key that is evicted from memory stays in the keyspace.
     report.add_field("evicted_keys", 0);
     report.add_field("pubsub_channels", subscriptions.count_channels(ChannelKind::Global));

@@ -248,21 +248,6 @@ fn pattern_does_not_backtrack_over_a_long_channel() {
     assert!(duration < baseline + Duration::from_secs(1), "{duration:?} instead of {baseline:?}");
 }
 
-/// Page faults can make any one measurement slow, but a match on the event loop makes all slow.
-#[track_caller]
-fn assert_no_match_time(mut measure_times: impl FnMut() -> (Duration, Duration)) {
-    let times = (0..4).map(|_| measure_times());
-    let slow_times = Vec::from_iter(
-        times.take_while(|&(baseline, duration)| duration > baseline + Duration::from_millis(50)),
-    );
-    assert!(slow_times.len() < 4, "(baseline, duration) of each measurement: {slow_times:?}");
-}
-
-#[test]
-fn event_loop_matches_no_pattern_against_a_long_channel() {
-    assert_no_match_time(|| measure_pattern_match(8 << 20));
-}
-
 #[test]
 fn event_loop_matches_no_pattern_against_a_long_channel_of_a_script() {
     let command = ["EVAL", "return redis.call('PUBLISH', ARGV[1], ARGV[2])", "0"];
@@ -271,23 +256,54 @@ fn event_loop_matches_no_pattern_against_a_long_channel_of_a_script() {
         .check_value("the event loop's time for the match", duration.saturating_sub(baseline));
 }
 
-#[test]
-fn event_loop_matches_no_pattern_against_a_long_name_in_a_listing() {
+/// Asserts that each command matches a long name on another thread. Returns the event loop's longest
+/// time for one, beyond that with a pattern that fails at the first byte.
+fn measure_offloaded_matches(name_length: usize) -> Duration {
     let cluster = configure_single_node().threads(1).start();
     let [mut client, mut subscriber] = [(); 2].map(|()| Client::connect_to_first(&cluster));
-    let name = "a".repeat(8 << 20);
+    let name = "a".repeat(name_length);
     assert!(client.0.call(["SET", &name, "value"]).is_ok());
     assert_eq!(subscriber.0.call(["SUBSCRIBE", &name]).as_error(), None);
-    for command in ["KEYS", "SCAN 0 MATCH", "PUBSUB CHANNELS"] {
-        let mut measure_listing = |pattern: &str| {
-            let start_time = read_cpu_time(&cluster, "event-loop");
-            client.wait_for_reply(&format!("{command} {pattern}"), "[]");
-            std::thread::sleep(Duration::from_millis(50));
-            read_cpu_time(&cluster, "event-loop").saturating_sub(start_time)
-        };
-        let pattern = format!("*{}b*", "a?".repeat(500));
-        assert_no_match_time(|| (measure_listing("b*"), measure_listing(&pattern)));
-    }
+    let slow_pattern = format!("*{}b*", "a?".repeat(500));
+    let measure_excess = |command: &str| {
+        let [baseline, duration] =
+            [("b*", 0), (slow_pattern.as_str(), 1)].map(|(pattern, expected_count)| {
+                let mut observer = Client::connect_to_first(&cluster);
+                let old_count = observer.read_info_counter("offloaded_matches");
+                let start_time = read_cpu_time(&cluster, "event-loop");
+                if command == "PUBLISH" {
+                    subscriber.call(&format!("PSUBSCRIBE {pattern}"));
+                    // No subscriber's name or pattern matches.
+                    let channel = format!("{name}a");
+                    assert_eq!(client.0.call([command, &channel, "message"]).as_integer(), Some(0));
+                } else {
+                    client.wait_for_reply(&format!("{command} {pattern}"), "[]");
+                }
+                let count = observer.read_info_counter("offloaded_matches") - old_count;
+                assert_eq!(count.min(1), expected_count, "{command} offloaded {count} matches");
+                // The kernel accounts for a thread's CPU time when it sleeps.
+                std::thread::sleep(Duration::from_millis(50));
+                read_cpu_time(&cluster, "event-loop").saturating_sub(start_time)
+            });
+        duration.saturating_sub(baseline)
+    };
+    ["KEYS", "SCAN 0 MATCH", "PUBSUB CHANNELS", "PUBLISH"]
+        .map(measure_excess)
+        .into_iter()
+        .max()
+        .unwrap()
+}
+
+#[test]
+fn event_loop_matches_no_pattern_against_a_long_name() {
+    measure_offloaded_matches(20_000);
+}
+
+#[test]
+#[ignore = "a benchmark, which needs a quiet machine"]
+fn benchmark_event_loop_during_matches_of_a_long_name() {
+    let duration = measure_offloaded_matches(8 << 20);
+    assert!(duration < Duration::from_millis(50), "{duration:?}");
 }
 
 #[test]
