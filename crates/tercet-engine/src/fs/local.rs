@@ -15,11 +15,24 @@ const SLOW_READ_DURATION: Duration = Duration::from_millis(50);
 
 thread_local! {
     static SLOW_READ_COUNT: Cell<u64> = const { Cell::new(0) };
+    static LAST_READ: Cell<Option<FinishedRead>> = const { Cell::new(None) };
 }
 
 /// How many of this thread's last direct reads were all slow.
 pub fn count_slow_reads() -> u64 {
     SLOW_READ_COUNT.get()
+}
+
+#[derive(Clone, Copy)]
+pub struct FinishedRead {
+    pub byte_count: usize,
+    pub latency: Duration,
+    pub end_time: Instant,
+}
+
+/// Takes this thread's last direct read.
+pub fn take_last_read() -> Option<FinishedRead> {
+    LAST_READ.take()
 }
 
 /// A directory on a file system that supports `O_DIRECT`.
@@ -194,7 +207,13 @@ impl File for LocalFile {
         let _operation = self.io_tracker.start_operation();
         let start_time = Instant::now();
         let result = self.direct.read_exact_at(buffer, offset);
-        let is_slow = start_time.elapsed() >= SLOW_READ_DURATION;
+        let latency = start_time.elapsed();
+        LAST_READ.set(Some(FinishedRead {
+            byte_count: buffer.len(),
+            latency,
+            end_time: start_time + latency,
+        }));
+        let is_slow = latency >= SLOW_READ_DURATION;
         SLOW_READ_COUNT.set(if is_slow { count_slow_reads() + 1 } else { 0 });
         result
     }

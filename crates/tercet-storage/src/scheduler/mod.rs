@@ -6,16 +6,19 @@
 //! goes to the highest class that has work, and each flow has a floor so that it finishes.
 //!
 //! On a volume with a limit on operations, all three also share one rate below that limit. WAL writes
-//! then form larger batches, and fetches get the operations that are left.
+//! then form larger batches, and fetches get the operations that are left. On one whose reads stall,
+//! loading stays at half of the rate that stalled them, even below its floors.
 
 mod fetch_queue;
 mod operation_limit;
+mod read_limit;
 mod spare_rate;
 
 use std::time::Duration;
 
 pub use fetch_queue::{FetchQueue, MAX_READS_IN_FLIGHT};
 use operation_limit::OperationLimit;
+use read_limit::ReadLimit;
 pub use spare_rate::Foreground;
 use spare_rate::SpareRate;
 use tercet_log::Time;
@@ -117,6 +120,7 @@ pub struct DiskScheduler {
     spare_clock: RateClock,
     operation_limit: OperationLimit,
     operation_clock: RateClock,
+    pub read_limit: ReadLimit,
     overload_end_time: Time,
     /// By flow, the clocks of its floor and of its limit.
     flow_clocks: [[RateClock; 2]; Flow::COUNT],
@@ -133,6 +137,7 @@ impl DiskScheduler {
             spare_clock: RateClock::default(),
             operation_limit: OperationLimit::new(),
             operation_clock: RateClock::default(),
+            read_limit: ReadLimit::default(),
             overload_end_time: Time(0),
             flow_clocks: Default::default(),
             active_deadlines: Default::default(),
@@ -146,7 +151,10 @@ impl DiskScheduler {
     pub fn record_latency(&mut self, kind: Foreground, latency: Duration, now: Time) {
         self.spare_rate.record_latency(kind, latency, now);
         // Counted at completion, because the number of reads in flight varies between stalls.
-        let Foreground::WalWrite = kind else { return self.operation_limit.record_operations(1) };
+        if let Foreground::Fetch = kind {
+            self.read_limit.record_read(0, latency, now);
+            return self.operation_limit.record_operations(1);
+        }
         self.operation_limit.record_operations(OPERATIONS_PER_WAL_WRITE);
         self.charge_operations(OPERATIONS_PER_WAL_WRITE, now);
         if self.operation_limit.handle_wal_write(latency, now) {

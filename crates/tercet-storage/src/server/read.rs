@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tercet_engine::Pacer;
 use tercet_engine::fs::count_slow_reads;
-use tercet_log::message::{ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse};
+use tercet_log::message::{
+    ReadClass, ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse,
+};
 use tercet_net::clock::read_wall_clock_ms;
 use tercet_net::{Connection, Receiver, Sender, Service};
 use tokio::sync::{Semaphore, mpsc};
@@ -86,7 +88,8 @@ async fn receive_requests(
                     wait_for_commits(&server, &request.operation);
                     refuse_disputed_logs(&server, &mut request, &responses);
                 }
-                serve_stream(server, &request, responses);
+                serve_stream(server.clone(), service, &request, responses);
+                server.disk.record_last_read();
                 drop(permit);
             });
         }
@@ -132,12 +135,30 @@ fn refuse_disputed_logs(
     }
 }
 
-fn serve_stream(server: Arc<Server>, request: &ReadRequest, responses: mpsc::Sender<ReadResponse>) {
+/// Whether `request` reads or confirms small keys that no command waits for.
+fn is_loading(request: &ReadRequest) -> bool {
+    request.class != ReadClass::Demand
+        && match &request.operation {
+            ReadOperation::ReadDigests { selection, .. } => selection.key.is_none(),
+            ReadOperation::Scan { .. }
+            | ReadOperation::ScanRanges { .. }
+            | ReadOperation::ReadRangeDigests { .. } => true,
+            _ => false,
+        }
+}
+
+fn serve_stream(
+    server: Arc<Server>,
+    service: Service,
+    request: &ReadRequest,
+    responses: mpsc::Sender<ReadResponse>,
+) {
     if let Some(response) = server.node.answer_probe(request, read_clock(), read_wall_clock_ms()) {
         _ = responses.blocking_send(response);
         return;
     }
     let ReadRequest { request_id, class, .. } = *request;
+    let is_loading = service == Service::Read && is_loading(request);
     let last_send_time = Arc::new(Mutex::new(Instant::now()));
     // The thread's earlier streams can be of any age.
     let initial_count = count_slow_reads();
@@ -161,7 +182,11 @@ fn serve_stream(server: Arc<Server>, request: &ReadRequest, responses: mpsc::Sen
                 }
                 !responses.is_closed()
             };
+            server.disk.record_last_read();
             if byte_count > 0 {
+                if is_loading {
+                    server.disk.pace_loading_while(class, byte_count, report_progress);
+                }
                 server.disk.pace_transfer_while(Flow::Read(class), byte_count, report_progress);
             }
             if report_progress() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
