@@ -19,6 +19,11 @@ finished slots, as those of a continuous one do, or that log could expire before
 previous one's probe saw. The command's last increment has two rounds for the same reason, and so has every write that was acknowledged before it,
 whatever the timestamps say.
 
+**The cut needs synchronized clocks.** A later test wrote 12 slots in turn, one write at a time, on loopback. With equal clocks, all of 31 backups were a prefix
+of those writes. With two compute nodes 700 ms fast and slow, 7 of 31 lacked an earlier write, 2 to 4 writes before their last. The probable cause is that a commit
+does not always take longer than the error: grants and records carry whole milliseconds, and a commit on loopback takes less than one. No backup lacked a write
+that was acknowledged before its command started.
+
 **A wrong guess.** The test of debits and credits passed for the end of the old continuous backup, because that window is short. The test therefore
 also asserts that no restored write was sent after the listed end.
 
