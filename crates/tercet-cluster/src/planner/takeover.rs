@@ -218,15 +218,19 @@ impl TakeoverPlanner {
                 return if is_excused { OwnerStatus::Keep } else { OwnerStatus::Silent };
             }
         }
-        // The link that stalls the owner can also interrupt its reports.
+        // The link that stalls the owner can also interrupt its reports, and those of other nodes.
+        // A missing report therefore starts no timer, and resets none.
+        let is_running = self.stalls.contains_key(&key);
         let is_stalled = liveness.is_owner_stalled(placement)
-            || (self.stalls.contains_key(&key)
-                && liveness.get_compute_health(owner.node).report.is_none());
-        if is_stalled
-            && is_stall_caused_by_owner(round, placement)
-            && self.stalls.observe_key(key, now) >= STALL_TIMEOUT
-        {
-            return OwnerStatus::Stalled;
+            || (is_running && liveness.get_compute_health(owner.node).report.is_none());
+        if is_stalled && has_current_quorum(round, placement) {
+            if can_other_node_commit(round, placement) {
+                if self.stalls.observe_key(key, now) >= STALL_TIMEOUT {
+                    return OwnerStatus::Stalled;
+                }
+            } else if is_running && is_other_report_missing(round, owner.node) {
+                self.stalls.observe_key(key, now);
+            }
         }
         if placement.is_claimed() || liveness.is_release_delayed(placement) {
             return OwnerStatus::Keep;
@@ -285,12 +289,19 @@ fn record_nodes_as_down(round: &mut Round, silent_ranges: &[(SlotRange, NodeId)]
     }
 }
 
-fn is_stall_caused_by_owner(round: &Round, placement: &Placement) -> bool {
+/// Whether the replicas report no cause of a stall.
+fn has_current_quorum(round: &Round, placement: &Placement) -> bool {
     round.liveness.has_replica_quorum(placement, |report| {
         report.is_disk_usable()
             && report.stale_slot_count == report.proven_slot_count
             && report.lagging_slot_count == 0
-    }) && can_other_node_commit(round, placement)
+    })
+}
+
+fn is_other_report_missing(round: &Round, owner: NodeId) -> bool {
+    round.topology.compute_nodes.iter().any(|(&id, node)| {
+        id != owner && node.is_active() && round.liveness.get_compute_health(id).report.is_none()
+    })
 }
 
 fn can_other_node_commit(round: &Round, placement: &Placement) -> bool {

@@ -98,10 +98,19 @@ fn replaces_stalled_owner_although_reports_of_all_other_nodes_are_intermittent()
         }
         cluster.run_for(if is_partitioned { 3 * SECOND } else { SECOND });
     }
-    tercet_testkit::expect_known_failure(match cluster.count_slots(owner) {
-        0 => Ok(()),
-        slot_count => Err(format!("the stalled owner has {slot_count} slots")),
-    });
+    assert_eq!(cluster.count_slots(owner), 0);
+}
+
+#[test]
+fn stall_that_other_nodes_have_shared_does_not_count_against_the_last_owner_to_recover() {
+    let mut cluster = MockCluster::start(3, 3);
+    let owner = cluster.get_owner(0);
+    cluster.get_node_mut(owner).stalled_slots = vec![SlotRange::ALL];
+    cluster.run_for(SECOND);
+    cluster.nodes.values_mut().for_each(|node| node.stalled_slots = vec![SlotRange::ALL]);
+    cluster.run_for(10 * SECOND);
+    cluster.nodes.iter_mut().for_each(|(&id, node)| node.stalled_slots.retain(|_| id == owner));
+    cluster.assert_no_slot_moves(2 * SECOND);
 }
 
 #[test]
