@@ -123,6 +123,8 @@ pub struct ComputeReport {
     /// The release of a slot waits for a command or a record. The node limits that wait.
     pub is_release_delayed: bool,
     pub certificates: Vec<CertificateStatus>,
+    /// See [`crate::RoundTripWindow::get_recent_minima`].
+    pub min_zone_round_trips: Vec<(String, Duration)>,
 }
 
 impl ComputeReport {

@@ -71,7 +71,9 @@ impl ControllerHost {
             }
             Packet::ComputeReport(node, incarnation, report) => {
                 self.sessions.insert(socket, Some((node, incarnation)));
-                planner.handle_compute_report(now, node, incarnation, Some(report));
+                if planner.handle_compute_report(now, node, incarnation, Some(report)) {
+                    self.run_planner(context);
+                }
             }
             Packet::Closed => {
                 if let Some(Some((node, incarnation))) = self.sessions.remove(&socket) {

@@ -276,6 +276,11 @@ impl Simulation {
         }
     }
 
+    /// Lengthens the round trips between the zone of `host` and the other zones by `round_trip`.
+    pub fn set_zone_delay(&mut self, host: HostId, round_trip: Duration) {
+        self.context.network.zone_delays[self.context.hosts[host].zone] = round_trip / 2;
+    }
+
     /// Gives the host's later processes `--trust-disk`.
     pub fn trust_disk(&mut self, host: HostId) {
         self.storage_hosts.entry(host).and_modify(|storage| storage.trusts_disk = true);

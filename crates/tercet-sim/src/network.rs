@@ -17,7 +17,7 @@ use tercet_log::message::{
 use tercet_log::replica::ConnectionId;
 use tercet_log::{Incarnation, NodeId, Time};
 
-use crate::context::{Context, Event, HostId};
+use crate::context::{Context, Event, HostId, ZONE_NAMES};
 
 const RETRANSMISSION_DELAY: Duration = Duration::from_millis(200);
 /// The caller's `TCP_USER_TIMEOUT`.
@@ -75,13 +75,16 @@ pub struct Network {
     /// By sender and receiver, when packets pass again.
     block_deadlines: Vec<Vec<Time>>,
     pub max_latency: Duration,
+    /// By zone, the time that is added to each packet that enters or leaves it.
+    pub zone_delays: [Duration; ZONE_NAMES.len()],
     pub loss_probability: f64,
 }
 
 impl Network {
     pub fn new(host_count: usize, max_latency: Duration, loss_probability: f64) -> Self {
         let block_deadlines = vec![vec![Time(0); host_count]; host_count];
-        Self { sockets: Vec::new(), block_deadlines, max_latency, loss_probability }
+        let (sockets, zone_delays) = Default::default();
+        Self { sockets, block_deadlines, max_latency, zone_delays, loss_probability }
     }
 
     pub fn block_link(&mut self, sender: HostId, receiver: HostId, deadline: Time) {
@@ -129,6 +132,10 @@ impl Context {
         let receiver = self.network.get_state(socket.peer()).host;
         let mut delay = self.draw_duration(self.network.max_latency)
             + self.get_added_latency(sender).max(self.get_added_latency(receiver));
+        let zones = [sender, receiver].map(|host| self.hosts[host].zone);
+        if zones[0] != zones[1] {
+            delay += zones.iter().map(|&zone| self.network.zone_delays[zone]).sum::<Duration>();
+        }
         if self.random.random_bool(self.network.loss_probability) {
             delay += RETRANSMISSION_DELAY;
         }

@@ -13,8 +13,8 @@ use super::latency_statistics::{LatencyStatistics, NodeSample};
 use super::timers::ConditionTimers;
 use crate::LeaderCommand;
 
-/// A node reports a slowdown only once it has lasted 0.8 s. If all zones are slow, the other nodes'
-/// reports arrive within this delay. It is short, because a new leader restarts it.
+/// Applies to a slowdown that the other zones do not confirm, and that has then lasted 0.8 s. If they
+/// are slow too, their reports arrive within this delay. It is short, because a new leader restarts it.
 const DETECTION_DELAY: Duration = Duration::from_millis(250);
 /// Applies instead to a single node if its slowdown may be a spike or caused by its load.
 const EXTENDED_DETECTION_DELAY: Duration = Duration::from_secs(10);
@@ -137,7 +137,7 @@ impl DegradationDetector {
                 self.last_spike_time = Some(now);
             }
         }
-        slowdowns.retain(|&(_, duration)| duration >= DETECTION_DELAY);
+        slowdowns.retain(|&(sample, duration)| sample.is_zone_slow || duration >= DETECTION_DELAY);
 
         let slow_path_count =
             slowdowns.iter().filter(|(sample, _)| latencies.has_slow_path(sample)).count();
@@ -149,6 +149,8 @@ impl DegradationDetector {
         {
             return candidates.iter().map(|sample| sample.id).collect();
         }
+        // The zone's agreement says nothing about one node.
+        slowdowns.retain(|&(_, duration)| duration >= DETECTION_DELAY);
         if slowdowns.is_empty() || !latencies.can_evacuate_node() {
             return Vec::new();
         }

@@ -3,12 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tercet_log::NodeId;
+use tercet_log::{NodeId, QUORUM_SIZE};
+use tercet_wire::ClusterVersion;
 
 use super::Round;
 use super::liveness::Liveness;
+use crate::round_trips::{find_quorum_round_trip, find_round_trip};
 use crate::{ComputeNode, ComputeReport, Topology, find_median};
 
+/// From this version on, every node reports `min_zone_round_trips`.
+const ZONE_AGREEMENT_VERSION: ClusterVersion = ClusterVersion(6);
 /// A node is slow at this multiple of the fastest zone's quorum round trip.
 const SLOWDOWN_FACTOR: u32 = 4;
 /// A lower request rate does not explain a slowdown.
@@ -21,6 +25,8 @@ pub struct NodeSample<'a> {
     pub node: &'a ComputeNode,
     pub report: &'a ComputeReport,
     pub is_renewing: bool,
+    /// The other zones measure the node's zone as slow, which takes the place of a long measurement.
+    pub is_zone_slow: bool,
     last_round_trip: Duration,
     operation_rate: u64,
 }
@@ -29,6 +35,8 @@ impl NodeSample<'_> {
     /// Whether every recent round trip to a storage quorum exceeded `round_trip`.
     pub fn is_slower_than(&self, round_trip: Duration) -> bool {
         self.report.min_quorum_round_trip > round_trip
+            || (self.is_zone_slow
+                && find_quorum_round_trip(&self.report.min_zone_round_trips) > Some(round_trip))
     }
 }
 
@@ -60,6 +68,7 @@ impl<'a> LatencyStatistics<'a> {
                 node,
                 report,
                 is_renewing: liveness.get_compute_health(id).is_renewing(),
+                is_zone_slow: false,
                 last_round_trip,
                 operation_rate: rates.sum(),
             });
@@ -71,6 +80,9 @@ impl<'a> LatencyStatistics<'a> {
         let min_threshold = config.degraded_round_trip;
         let threshold =
             medians.min().unwrap_or_default().saturating_mul(SLOWDOWN_FACTOR).max(min_threshold);
+        if topology.get_cluster_version() >= ZONE_AGREEMENT_VERSION {
+            mark_slow_zones(&mut zones, threshold);
+        }
         let rates = (zones.values().flatten())
             .filter(|sample| sample.node.is_active() && !sample.is_slower_than(threshold))
             .map(|sample| sample.operation_rate);
@@ -120,7 +132,9 @@ impl<'a> LatencyStatistics<'a> {
 
     /// Whether something other than its own load explains why the node is slow.
     pub fn has_slow_path(&self, sample: &NodeSample) -> bool {
-        sample.report.cross_zone_delay > self.threshold || !self.is_busy(sample)
+        sample.is_zone_slow
+            || sample.report.cross_zone_delay > self.threshold
+            || !self.is_busy(sample)
     }
 
     /// Whether the cause is likely to be in the node's slots or their replicas: it has them from a
@@ -181,6 +195,23 @@ impl<'a> LatencyStatistics<'a> {
             .collect();
         let targets = self.iter_samples().filter(|sample| targets.contains(&sample.id));
         are_overloaded(targets, round_trip.max(self.min_threshold))
+    }
+}
+
+/// A zone is slow if, in two other zones, most nodes are fast but measure its storage nodes as slow.
+/// No pause or lost packet at one process gives that result together with slow nodes in the zone.
+fn mark_slow_zones(zones: &mut BTreeMap<&str, Vec<NodeSample>>, threshold: Duration) {
+    for zone in Vec::from_iter(zones.keys().copied()) {
+        let is_witness = |sample: &&NodeSample| {
+            sample.last_round_trip <= threshold
+                && find_round_trip(&sample.report.min_zone_round_trips, zone) > Some(threshold)
+        };
+        let agreeing_zones = zones.iter().filter(|&(&other, samples)| {
+            other != zone && 2 * samples.iter().filter(is_witness).count() > samples.len()
+        });
+        let is_zone_slow = agreeing_zones.count() >= QUORUM_SIZE;
+        let samples = zones.get_mut(zone).into_iter().flatten();
+        samples.for_each(|sample| sample.is_zone_slow = is_zone_slow);
     }
 }
 

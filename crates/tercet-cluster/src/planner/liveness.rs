@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tercet_log::{Incarnation, NodeId, QUORUM_SIZE, REPLICA_COUNT, Time};
 
+use crate::round_trips::has_urgent_change;
 use crate::{
     COMPUTE_REPORT_INTERVAL, ComputeReport, HandoffPhase, Owner, Placement, ReplicaSet,
     STORAGE_REPORT_INTERVAL, StorageReport, Topology,
@@ -43,7 +44,7 @@ impl Reports {
         })
     }
 
-    /// Returns whether the process was not connected.
+    /// Returns whether the process was not connected, or has new evidence of a slow zone.
     pub fn record_compute_report(
         &mut self,
         now: Time,
@@ -55,8 +56,11 @@ impl Reports {
         }
         let is_new = !self.is_compute_connected(process);
         let entry = self.compute.entry(process).or_default();
+        let has_changed = (entry.1.as_ref().zip(report.as_ref())).is_some_and(|(old, new)| {
+            has_urgent_change(&old.min_zone_round_trips, &new.min_zone_round_trips)
+        });
         *entry = (now, report.or(entry.1.take()));
-        is_new
+        is_new || has_changed
     }
 
     fn carry_over_details(

@@ -156,7 +156,7 @@ impl Planner {
     }
 
     /// `report` is `None` for a plain heartbeat. A compute node gets slots only while it calls.
-    /// Returns whether a takeover may depend on the report.
+    /// Returns whether a takeover or an evacuation may depend on the report.
     pub fn handle_compute_report(
         &mut self,
         now: Time,

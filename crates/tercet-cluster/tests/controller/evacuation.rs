@@ -1,7 +1,8 @@
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use tercet_cluster::HandoffPhase;
 use tercet_cluster::status::NodeState;
+use tercet_cluster::{ClientCommand, HandoffPhase};
+use tercet_wire::ClusterVersion;
 
 use crate::mock_cluster::{MILLISECOND, MockCluster, ProcessState, SECOND, ZONES};
 
@@ -41,6 +42,49 @@ fn evacuation_holds_few_slots_at_once() {
         assert!(previous_count - slot_count <= 4 * 256, "from {previous_count} to {slot_count}");
         slot_count == 0
     });
+}
+
+fn start_upgraded_cluster(compute_node_count: usize) -> MockCluster {
+    let mut cluster = MockCluster::start(compute_node_count, 6);
+    cluster.execute_command(ClientCommand::RaiseClusterVersion(ClusterVersion::MAX)).unwrap();
+    cluster.run_for(SECOND);
+    cluster
+}
+
+fn count_degraded_nodes(cluster: &MockCluster) -> usize {
+    cluster.get_topology().compute_nodes.values().filter(|node| node.is_degraded).count()
+}
+
+#[test]
+fn evacuates_zone_at_once_if_both_other_zones_measure_its_delay() {
+    for node_count in [3, 6, 60] {
+        let mut cluster = start_upgraded_cluster(node_count);
+        cluster.zone_delays.insert("a", 40 * MILLISECOND);
+        cluster.run_for(200 * MILLISECOND);
+        assert_eq!(count_degraded_nodes(&cluster), node_count / 3);
+        cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0);
+        cluster.assert_no_slot_moves(30 * SECOND);
+    }
+}
+
+#[test]
+fn agreement_of_zones_is_ignored_until_the_upgrade_is_finalized() {
+    let mut cluster = MockCluster::start(6, 6);
+    cluster.zone_delays.insert("a", 40 * MILLISECOND);
+    cluster.assert_no_slot_moves(SECOND);
+    assert!(cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0) < SECOND);
+}
+
+#[test]
+fn slow_zone_waits_unless_both_other_zones_agree() {
+    let mut cluster = start_upgraded_cluster(6);
+    set_round_trip(&mut cluster, "a", 40);
+    cluster.assert_no_slot_moves(SECOND);
+
+    let mut cluster = start_upgraded_cluster(6);
+    cluster.zone_delays.insert("a", 40 * MILLISECOND);
+    set_round_trip(&mut cluster, "b", 40);
+    cluster.assert_no_slot_moves(30 * SECOND);
 }
 
 #[test]

@@ -64,6 +64,8 @@ pub struct MockCluster {
     pub ready_learner_slots: Option<Vec<SlotRange>>,
     /// Pairs of a compute and a storage node that have no connection.
     pub failed_links: Vec<(NodeId, NodeId)>,
+    /// Added to each round trip that enters or leaves a zone, so the other zones measure it too.
+    pub zone_delays: BTreeMap<&'static str, Duration>,
     pub required_promise_count: usize,
     pub planner: Planner,
     /// Real time spent in the planner and the state machine.
@@ -84,6 +86,7 @@ impl MockCluster {
             is_loading_stalled: false,
             ready_learner_slots: None,
             failed_links: Vec::new(),
+            zone_delays: BTreeMap::new(),
             required_promise_count: 2,
             planner: Planner::new(PlannerConfig::default(), now),
             controller_time: Duration::ZERO,
@@ -328,13 +331,18 @@ impl MockCluster {
                 ProcessState::Paused => {}
             }
             if node.state == ProcessState::Running && !node.is_partitioned_from_leader {
+                let get_delay = |zone| self.zone_delays.get(zone).copied().unwrap_or_default();
                 let sample = ZONES.map(|zone| {
                     (
                         zone.to_owned(),
-                        node.link_delay + node.round_trip * u32::from(zone != node.zone),
+                        node.link_delay
+                            + (node.round_trip + get_delay(zone) + get_delay(node.zone))
+                                * u32::from(zone != node.zone),
                     )
                 });
-                node.round_trip_window.add_sample(&sample);
+                for _ in 0..PLAN_INTERVAL.as_nanos() / ROUND_TRIP_SAMPLE_INTERVAL.as_nanos() {
+                    node.round_trip_window.add_sample(sample.to_vec());
+                }
                 let slots = loads.remove(&id).unwrap_or_default();
                 let mut report = ComputeReport {
                     used_memory_bytes: slots.iter().map(|load| load.memory_bytes).sum(),
@@ -342,6 +350,7 @@ impl MockCluster {
                     max_memory_bytes: 1 << 30,
                     slots,
                     zone_round_trips: sample.into(),
+                    min_zone_round_trips: node.round_trip_window.get_recent_minima(),
                     min_quorum_round_trip: node.round_trip_window.get_minimum(),
                     cross_zone_delay: node.round_trip_window.get_cross_zone_delay(),
                     is_saturated: node.is_saturated,

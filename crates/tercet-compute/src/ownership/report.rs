@@ -22,6 +22,8 @@ use crate::slot_store::SlotStore;
 
 const SAMPLES_PER_REPORT: u128 =
     COMPUTE_REPORT_INTERVAL.as_millis() / ROUND_TRIP_SAMPLE_INTERVAL.as_millis();
+/// The load rate adapts every 100 ms.
+const SAMPLES_PER_ADAPTATION: u128 = 100 / ROUND_TRIP_SAMPLE_INTERVAL.as_millis();
 
 pub(super) struct Reporter {
     pub node_id: NodeId,
@@ -82,6 +84,7 @@ impl Reporter {
                 is_out_of_memory: self.residency.memory.is_exhausted(),
                 slots,
                 zone_round_trips: self.collect_zone_round_trips(),
+                min_zone_round_trips: round_trips.get_recent_minima(),
                 min_quorum_round_trip: round_trips.get_minimum(),
                 cross_zone_delay: round_trips.get_cross_zone_delay(),
                 is_saturated: self.is_saturated.load(Relaxed)
@@ -101,13 +104,15 @@ impl Reporter {
     /// their mean.
     async fn sample_latencies(&self, round_trips: &mut RoundTripWindow) -> Vec<Duration> {
         let (mut latencies, was_release_delayed) = (Vec::new(), self.release_delays.is_delayed());
-        for _ in 0..SAMPLES_PER_REPORT {
+        for sample_count in 1..=SAMPLES_PER_REPORT {
             tokio::time::sleep(ROUND_TRIP_SAMPLE_INTERVAL).await;
-            let mut sample = self.replicator.take_commit_latencies();
-            let latency = compute_mean(&sample);
-            self.residency.adapt_to_latency(latency, self.replicator.collect_response_delays());
-            latencies.append(&mut sample);
-            if round_trips.add_sample(&self.collect_zone_round_trips())
+            if sample_count.is_multiple_of(SAMPLES_PER_ADAPTATION) {
+                let mut sample = self.replicator.take_commit_latencies();
+                let latency = compute_mean(&sample);
+                self.residency.adapt_to_latency(latency, self.replicator.collect_response_delays());
+                latencies.append(&mut sample);
+            }
+            if round_trips.add_sample(self.collect_zone_round_trips())
                 || (self.release_delays.is_delayed() && !was_release_delayed)
             {
                 break;

@@ -21,7 +21,7 @@ impl ComputeProcess {
     /// Call it on each tick. Returns whether a report is due.
     pub(super) fn sample_round_trips(&mut self) -> bool {
         let is_urgent = self.tick_count.is_multiple_of(TICKS_PER_SAMPLE)
-            && self.round_trips.add_sample(&self.collect_zone_round_trips());
+            && self.round_trips.add_sample(self.collect_zone_round_trips());
         is_urgent || self.tick_count.is_multiple_of(TICKS_PER_REPORT)
     }
 
@@ -39,6 +39,7 @@ impl ComputeProcess {
             cold_large_key_count: load_status.cold_large_key_count,
             slots: slots.collect(),
             zone_round_trips: self.collect_zone_round_trips(),
+            min_zone_round_trips: self.round_trips.get_recent_minima(),
             min_quorum_round_trip: self.round_trips.get_minimum(),
             cross_zone_delay: self.round_trips.get_cross_zone_delay(),
             ..Default::default()

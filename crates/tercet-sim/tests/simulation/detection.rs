@@ -1,4 +1,4 @@
-//! How soon a failed owner is replaced, and that a healthy one is not, in simulated time.
+//! How soon a failed or slow owner is replaced, and that a healthy one is not, in simulated time.
 
 use std::time::Duration;
 
@@ -46,6 +46,35 @@ fn takeover_waits_only_for_the_lease() {
     }
 }
 
+/// The controller is in the owner's zone, so its reports and topologies are delayed too. Each
+/// lost packet adds 200 ms.
+#[test]
+fn slots_leave_slow_zone_within_400_ms_apart_from_retransmissions() {
+    for (loss_probability, timeout_ms) in [(0.0, 400), (0.01, 800)] {
+        run_script(&Config { loss_probability, ..Config::default() }, |cluster, owner, _| {
+            cluster.set_zone_delay(owner, 40 * MILLISECOND);
+            assert!(is_taken_over_within(cluster, owner, timeout_ms * MILLISECOND));
+            assert_eq!(cluster.get_statistics().evacuations, 1);
+        });
+    }
+}
+
+#[test]
+fn short_faults_of_a_whole_zone_cause_no_evacuation() {
+    run_script(&Config::default(), |cluster, owner, random| {
+        for _ in 0..50 {
+            cluster.set_zone_delay(owner, 40 * MILLISECOND);
+            cluster.run_for(50 * MILLISECOND);
+            cluster.set_zone_delay(owner, Duration::ZERO);
+            cluster.run_for(random.random_range(200..400) * MILLISECOND);
+            cluster.inject_fault(owner, Fault::ZonePartition, 100 * MILLISECOND);
+            cluster.run_for(random.random_range(300..500) * MILLISECOND);
+        }
+        assert_eq!(cluster.get_statistics().evacuations, 0);
+    });
+}
+
+/// The seeds total 40 minutes.
 #[test]
 fn packet_loss_and_short_pauses_move_no_slot() {
     let config = Config { loss_probability: 0.01, ..Config::default() };
@@ -56,6 +85,7 @@ fn packet_loss_and_short_pauses_move_no_slot() {
             cluster.inject_fault(host, Fault::Pause, 100 * MILLISECOND);
             cluster.run_for(random.random_range(100..900) * MILLISECOND);
         }
+        assert_eq!(cluster.get_statistics().evacuations, 0);
         assert_eq!(cluster.topology().slots, expected);
     });
 }
