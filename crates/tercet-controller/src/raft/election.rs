@@ -19,7 +19,7 @@ use tercet_net::Connection;
 use tokio::time::{Instant, sleep};
 
 use super::rpc::PeerRequest;
-use super::{QUORUM_TIMEOUT, Raft, RaftNode};
+use super::{QUORUM_TIMEOUT, Raft, RaftNode, compute_member_id};
 use crate::leader::read_time;
 
 /// The time allowed for an election doubles up to this, so that one completes on any working disk.
@@ -85,7 +85,9 @@ async fn stream_heartbeats(node: &RaftNode, raft: &Raft, address: &str) -> io::R
         if quorum_time.map_or(start_time.elapsed(), |time| time.elapsed()) < QUORUM_TIMEOUT {
             connection.send(&()).await?;
         }
-        sleep(LEASE_RENEWAL_INTERVAL).await;
+        // All streams send at the same instants, so that the followers' timeouts expire together.
+        let interval_ns = LEASE_RENEWAL_INTERVAL.as_nanos() as u64;
+        sleep(Duration::from_nanos(interval_ns - read_time().0 % interval_ns)).await;
     }
     Ok(())
 }
@@ -115,14 +117,22 @@ async fn wait_for_leader_silence(node: &RaftNode, raft: &Raft) {
     }
 }
 
+/// Followers campaign in turn, because one that starts during another's election can depose the
+/// winner, which costs a second timeout. Within a term the greatest ID wins, so it goes first.
+fn compute_campaign_delay(members: &[String], address: &str, leader: Option<u64>) -> Duration {
+    let ids = members.iter().map(|member| compute_member_id(member));
+    let rank = ids.filter(|&id| id > compute_member_id(address) && Some(id) != leader).count();
+    LEASE_RENEWAL_INTERVAL * rank as u32
+}
+
 async fn campaign_until_leader_exists(node: &RaftNode, raft: &Raft) -> anyhow::Result<()> {
     let count_heartbeats = || node.leader_contact.lock().heartbeat_count;
     let get_candidate = || node.store.get_summary().vote.map(|vote| vote.leader_id);
     let (heartbeat_count, mut candidate) = (count_heartbeats(), get_candidate());
     let (mut pre_vote_interval, mut election_duration) = (LEASE_RENEWAL_INTERVAL, LEASE_DURATION);
     let (mut pre_vote_time, mut election_deadline) = (Time(0), None);
-    // The random delays keep the two followers from starting together.
-    sleep(LEASE_RENEWAL_INTERVAL.mul_f64(rand::random_range(0.0..0.3))).await;
+    let leader = candidate.map(|candidate| candidate.node_id);
+    sleep(compute_campaign_delay(&node.get_members(), &node.address, leader)).await;
     while count_heartbeats() == heartbeat_count && !raft.is_leader() {
         let (now, current_candidate) = (read_time(), get_candidate());
         if current_candidate != candidate {
@@ -141,4 +151,22 @@ async fn campaign_until_leader_exists(node: &RaftNode, raft: &Raft) -> anyhow::R
         sleep(LEASE_RENEWAL_INTERVAL / 2).await;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_follower_campaigns_at_once_and_the_other_an_interval_later() {
+        let members = ["a:1", "b:1", "c:1"].map(str::to_owned);
+        for leader in &members {
+            let mut followers = Vec::from_iter(members.iter().filter(|&member| member != leader));
+            followers.sort_by_key(|member| compute_member_id(member));
+            let leader_id = Some(compute_member_id(leader));
+            let delays =
+                followers.iter().map(|member| compute_campaign_delay(&members, member, leader_id));
+            assert_eq!(Vec::from_iter(delays), [LEASE_RENEWAL_INTERVAL, Duration::ZERO]);
+        }
+    }
 }
