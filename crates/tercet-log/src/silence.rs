@@ -16,7 +16,7 @@ const MAX_SAMPLED_INTERVAL: Duration = MAX_SILENCE_TIMEOUT.saturating_mul(2);
 /// A sample counts for one to two windows.
 const WINDOW_DURATION: Duration = Duration::from_secs(15);
 /// The timeout is at its maximum until the signal has been measured for this long.
-pub const MEASUREMENT_DURATION: Duration = Duration::from_secs(5);
+pub const MEASUREMENT_DURATION: Duration = Duration::from_secs(1);
 
 /// Times a signal that is sent every [`LEASE_RENEWAL_INTERVAL`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -46,6 +46,19 @@ fn takeover_waits_only_for_the_lease() {
     }
 }
 
+#[test]
+fn owner_that_has_run_for_two_seconds_is_replaced_as_soon_as_any_other() {
+    for seed in 0..8 {
+        let mut cluster = Simulation::new(Config::default(), ChaCha8Rng::seed_from_u64(seed));
+        cluster.wait_for_writes();
+        cluster.run_for(2 * SECOND);
+        let owner = cluster.find_owner(SLOT).unwrap();
+        cluster.inject_fault(owner, Fault::Pause, FOREVER);
+        let timeout = LEASE_DURATION + 2 * LEASE_RENEWAL_INTERVAL;
+        assert!(is_taken_over_within(&mut cluster, owner, timeout));
+    }
+}
+
 /// The controller is in the owner's zone, so its reports and topologies are delayed too. Each
 /// lost packet adds 200 ms.
 #[test]
