@@ -125,6 +125,8 @@ pub struct ComputeReport {
     pub certificates: Vec<CertificateStatus>,
     /// See [`crate::RoundTripWindow::get_recent_minima`].
     pub min_zone_round_trips: Vec<(String, Duration)>,
+    /// The node holds all large keys of the slots whose successor it is.
+    pub is_successor_ready: bool,
 }
 
 impl ComputeReport {

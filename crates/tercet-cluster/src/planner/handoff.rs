@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tercet_log::{Epoch, Incarnation, NodeId, Slot, SlotRange, Time};
+use tercet_log::{Epoch, Incarnation, NodeId, SlotRange, Time};
 
 use super::Round;
 use super::balancing::BalancePlanner;
@@ -12,17 +12,15 @@ use super::degradation::DegradationDetector;
 use super::liveness::Process;
 use super::recipients::{Fallback, Loads, select_recipients};
 use super::timers::ConditionTimers;
-use crate::{ComputeReport, Handoff, HandoffPhase, LeaderCommand, Placement};
+use crate::{
+    ClientCommand, Command, ComputeReport, Handoff, HandoffPhase, LeaderCommand, Placement,
+};
 
 /// After this the target fences the old owner and waits for its lease, as in a takeover.
 /// It restarts while the owner reports a delayed release, unless that owner is being evacuated.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The target waits only for the keys that it cannot serve cold.
 const URGENT_PRELOAD_TIMEOUT: Duration = Duration::from_millis(1);
-/// A handoff from a slow node holds requests for several of its round trips, and they then reach
-/// the target together. Overlapping steps of this many slots for each target spread that burst.
-const EVACUATION_STEP_SLOT_COUNT: usize = 256;
-const EVACUATION_STEP_INTERVAL: Duration = Duration::from_millis(90);
 const MAX_PRELOAD_DURATION: Duration = Duration::from_secs(600);
 /// How long a preload continues without a reason, or without its target's session. A new leader
 /// needs this time to receive the reports that show both.
@@ -42,7 +40,6 @@ pub struct HandoffPlanner {
     available_processes: ConditionTimers<Process>,
     /// Since when other nodes own slots of each preferred node, and its incarnation at that time.
     absences: BTreeMap<NodeId, (Time, Incarnation)>,
-    next_evacuation_time: Time,
 }
 
 impl HandoffPlanner {
@@ -56,7 +53,7 @@ impl HandoffPlanner {
         self.record_absences(round);
         let targets = self.find_return_targets(round);
         if !balancing.plan_commands(round) {
-            self.evacuate_nodes(round, degradation);
+            evacuate_nodes(round, degradation);
             return_slots(round, &targets, balancing, degradation);
         }
     }
@@ -94,49 +91,6 @@ impl HandoffPlanner {
         self.obsolete_preloads.finish_round(now);
     }
 
-    /// Hands off all slots of draining nodes, and the next step of those of slow nodes.
-    fn evacuate_nodes(&mut self, round: &mut Round, degradation: &DegradationDetector) {
-        let nodes = &round.topology.compute_nodes;
-        if !nodes.keys().any(|&id| is_leaving(round, degradation, id)) {
-            return;
-        }
-        let mut ranges = round.topology.slots.project(|placement| {
-            let owner = placement.assigned_owner.node;
-            (placement.is_claimed()
-                && placement.handoff.is_none()
-                && is_leaving(round, degradation, owner))
-            .then_some(owner)
-        });
-        let mut assignments = select_recipients(round, &ranges, Fallback::None);
-        if assignments.is_empty() {
-            ranges.retain(|(_, owner)| nodes[owner].is_draining);
-            assignments = select_recipients(round, &ranges, Fallback::Degraded);
-        }
-        let is_step_due = round.now >= self.next_evacuation_time;
-        let mut quotas = BTreeMap::new();
-        for (range, target) in assignments {
-            for (range, placement) in round.topology.slots.iter_range(range) {
-                if round.liveness.is_target_blocked(target, placement)
-                    || round.has_failed_recently(target, placement)
-                {
-                    continue;
-                }
-                if !degradation.is_evacuating(placement.assigned_owner.node) {
-                    start_handoff(round, range, target, false);
-                    continue;
-                }
-                let quota = quotas.entry(target).or_insert(EVACUATION_STEP_SLOT_COUNT);
-                let slot_count = range.slot_count().min(*quota);
-                if is_step_due && slot_count > 0 {
-                    *quota -= slot_count;
-                    self.next_evacuation_time = round.now + EVACUATION_STEP_INTERVAL;
-                    let range = SlotRange::new(range.first, range.first + slot_count as Slot - 1);
-                    start_handoff(round, range, target, true);
-                }
-            }
-        }
-    }
-
     fn record_absences(&mut self, round: &Round) {
         let placements = round.topology.slots.ranges().iter().map(|(_, placement)| placement);
         let nodes: BTreeSet<_> = placements
@@ -171,6 +125,60 @@ impl HandoffPlanner {
         }
         self.available_processes.finish_round(now);
         targets
+    }
+}
+
+/// Hands off all slots of draining and of slow nodes.
+fn evacuate_nodes(round: &mut Round, degradation: &DegradationDetector) {
+    let Round { topology, liveness, .. } = *round;
+    let nodes = &topology.compute_nodes;
+    if !nodes.keys().any(|&id| is_leaving(round, degradation, id)) {
+        return;
+    }
+    let mut ranges = topology.slots.project(|placement| {
+        let owner = placement.assigned_owner.node;
+        (placement.is_claimed()
+            && placement.handoff.is_none()
+            && is_leaving(round, degradation, owner))
+        .then_some(owner)
+    });
+    let mut assignments = select_recipients(round, &ranges, Fallback::None);
+    if assignments.is_empty() {
+        ranges.retain(|(_, owner)| nodes[owner].is_draining);
+        assignments = select_recipients(round, &ranges, Fallback::Degraded);
+    }
+    let successors = LazyCell::new(|| Vec::from_iter(topology.iter_successors()));
+    for (range, target) in assignments {
+        for (range, placement) in topology.slots.iter_range(range) {
+            if liveness.is_target_blocked(target, placement)
+                || round.has_failed_recently(target, placement)
+            {
+                continue;
+            }
+            let is_urgent = degradation.is_evacuating(placement.assigned_owner.node);
+            start_handoff(round, range, target, is_urgent);
+            if is_urgent {
+                skip_preload(round, range, target, &successors);
+            }
+        }
+    }
+}
+
+/// An urgent preload gives a ready successor nothing, and its report of that would take a round trip
+/// to the leader and another commit, which are slow if the leader is in the slow zone.
+fn skip_preload(
+    round: &mut Round,
+    range: SlotRange,
+    target: NodeId,
+    successors: &[(SlotRange, NodeId)],
+) {
+    let report = round.liveness.get_compute_health(target).report;
+    let followed_ranges = successors.iter().filter(|&&(_, node)| node == target);
+    let ranges = Vec::from_iter(followed_ranges.filter_map(|(part, _)| part.intersect(range)));
+    if !ranges.is_empty() && report.is_some_and(|report| report.is_successor_ready) {
+        let incarnation = round.topology.compute_nodes[&target].incarnation;
+        let command = ClientCommand::HandoffReady { target, incarnation, ranges };
+        round.commands.push(Command::Client(command));
     }
 }
 

@@ -33,15 +33,34 @@ fn evacuates_slow_zone_without_loading_and_returns_its_slots() {
 }
 
 #[test]
-fn evacuation_holds_few_slots_at_once() {
-    let mut cluster = MockCluster::start(6, 6);
-    set_round_trip(&mut cluster, "a", 40);
-    let mut slot_count = cluster.count_zone_slots("a");
-    cluster.run_until(|cluster| {
-        let previous_count = std::mem::replace(&mut slot_count, cluster.count_zone_slots("a"));
-        assert!(previous_count - slot_count <= 4 * 256, "from {previous_count} to {slot_count}");
-        slot_count == 0
-    });
+fn evacuation_starts_for_all_slots_at_once_and_skips_the_preload_of_ready_successors() {
+    let mut cluster = start_upgraded_cluster(6);
+    cluster.add_data();
+    cluster.iter_zone_mut("b").for_each(|node| node.is_successor_ready = true);
+    cluster.zone_delays.insert("a", 40 * MILLISECOND);
+    cluster.run_until(|cluster| count_degraded_nodes(cluster) > 0);
+    assert_eq!(cluster.get_status().slot_counts.in_handoff, cluster.count_zone_slots("a"));
+    for (_, placement) in cluster.get_topology().slots.ranges() {
+        let Some(handoff) = placement.handoff else { continue };
+        let is_ready = cluster.nodes[&handoff.target].is_successor_ready;
+        let expected = if is_ready { HandoffPhase::Releasing } else { HandoffPhase::Preloading };
+        assert_eq!(handoff.phase, expected);
+    }
+}
+
+#[test]
+fn ready_node_preloads_slots_whose_successor_it_is_not() {
+    let mut cluster = start_upgraded_cluster(9);
+    let owner = cluster.get_owner(0);
+    let successors = cluster.get_topology().compute_nodes[&owner].successors.clone();
+    for (id, node) in &mut cluster.nodes {
+        (node.is_successor_ready, node.is_partitioned_from_leader) =
+            (true, successors.contains(id));
+    }
+    cluster.run_for(2 * SECOND);
+    cluster.get_node_mut(owner).round_trip = 40 * MILLISECOND;
+    cluster.run_until(|cluster| cluster.get_placement(0).handoff.is_some());
+    assert_eq!(cluster.get_placement(0).handoff.unwrap().phase, HandoffPhase::Preloading);
 }
 
 fn start_upgraded_cluster(compute_node_count: usize) -> MockCluster {

@@ -81,6 +81,8 @@ impl Reporter {
                 max_memory_bytes: self.residency.memory.limit_bytes(),
                 partly_resident_slot_count: load_status.loading_slot_count,
                 cold_large_key_count: load_status.cold_large_key_count,
+                is_successor_ready: load_status.cold_large_key_count == 0
+                    && load_status.excess_large_key_count == 0,
                 is_out_of_memory: self.residency.memory.is_exhausted(),
                 slots,
                 zone_round_trips: self.collect_zone_round_trips(),

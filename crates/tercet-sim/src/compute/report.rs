@@ -37,6 +37,8 @@ impl ComputeProcess {
             max_memory_bytes: shared.memory.limit_bytes,
             partly_resident_slot_count: load_status.loading_slot_count,
             cold_large_key_count: load_status.cold_large_key_count,
+            is_successor_ready: load_status.cold_large_key_count == 0
+                && load_status.excess_large_key_count == 0,
             slots: slots.collect(),
             zone_round_trips: self.collect_zone_round_trips(),
             min_zone_round_trips: self.round_trips.get_recent_minima(),
