@@ -22,9 +22,9 @@ listenAddress: "[::]"
 # In each role, `flags` has further flags of its command without the dashes, as in docs/configuration.md.
 compute:
   # No CPU limit: throttling stalls the event loops.
+  # A node divides its memory limit as docs/limits.md states, and holds 7.4 GB of data in 16Gi.
   resources: {requests: {cpu: "4", memory: 16Gi}, limits: {memory: 16Gi}}
-  # max-memory leaves room for the peak that docs/limits.md states. Change it together with the limit.
-  flags: {max-memory: 9GB, threads: 4}
+  flags: {threads: 4}
   nodeSelector: {}
   tolerations: []
   # A secret of type kubernetes.io/tls, which makes clients connect with TLS.

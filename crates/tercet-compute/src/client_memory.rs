@@ -16,8 +16,6 @@ use crate::script_memory::ScriptMemory;
 
 /// A connection that holds at most this much is not counted, so it writes no shared counter.
 pub(crate) const UNCHARGED_BYTES: usize = 32 << 10;
-const MIN_DEFAULT_LIMIT_BYTES: u64 = 128 << 20;
-const DEFAULT_LIMIT_DIVISOR: u64 = 8;
 
 pub(crate) struct ClientMemory {
     pub limit_bytes: usize,
@@ -32,17 +30,15 @@ pub(crate) struct ClientMemory {
 }
 
 impl ClientMemory {
-    pub fn new(config: &ComputeConfig, max_memory_bytes: u64) -> Self {
-        let default_bytes = max_memory_bytes / DEFAULT_LIMIT_DIVISOR;
-        let limit_bytes = (config.max_client_memory)
-            .map_or(default_bytes.max(MIN_DEFAULT_LIMIT_BYTES), |size| size.as_u64());
+    pub fn new(config: &ComputeConfig) -> Self {
+        let limit_bytes = config.max_client_memory.expect("the memory plan is applied").as_u64();
         Self {
             limit_bytes: limit_bytes as usize,
             used_bytes: Default::default(),
             overcommit_permit: Semaphore::new(1),
             reclaimed_connection_count: AtomicUsize::new(0),
             reclaim_notification: Notify::new(),
-            scripts: ScriptMemory::new(limit_bytes as usize / 2),
+            scripts: ScriptMemory::new(limit_bytes as usize / 2, config.max_operation_bytes),
         }
     }
 

@@ -31,6 +31,15 @@ pub struct ComputeConfig {
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub replica_listen: Option<String>,
 
+    /// Memory that the process may use; it determines the default of --max-memory, and can lower
+    /// --max-clients and --max-request-buffer [default: the cgroup's limit, or the machine's memory]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub total_memory: Option<ByteSize>,
+
+    /// The limit on one reply and on one script, which follows from `total_memory`.
+    #[arg(skip)]
+    pub max_operation_bytes: usize,
+
     /// Maximum number of client connections
     #[arg(long, value_name = "COUNT", default_value_t = 65_000)]
     pub max_clients: usize,
@@ -48,7 +57,7 @@ pub struct ComputeConfig {
     pub max_push_buffer: ByteSize,
 
     /// Total size of the requests, replies and messages that connections hold
-    /// [default: an eighth of --max-memory, at least 128MiB]
+    /// [default: an eighth of --max-memory, at least 128MiB if the memory allows]
     #[arg(long, value_name = "SIZE")]
     pub max_client_memory: Option<ByteSize>,
 
@@ -78,7 +87,7 @@ pub struct OwnershipConfig {
     pub read_mode: ReadMode,
 
     /// Size of keys and values above which cold values are evicted, to be fetched again on demand
-    /// [default: 70% of the cgroup's or machine's memory]
+    /// [default: about half of --total-memory]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub max_memory: Option<ByteSize>,
 

@@ -33,6 +33,7 @@ mod keyspace_calls;
 mod long_names;
 mod maintenance;
 mod map_reload;
+mod memory_plan;
 mod metadata;
 mod metadata_encoding;
 mod metrics;
@@ -90,6 +91,7 @@ pub fn run(config: ComputeConfig) -> anyhow::Result<()> {
 
 async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
     server::apply_file_limit(&mut config);
+    memory_plan::apply_memory_plan(&mut config)?;
     // The first reading calibrates the cycle counter, which takes milliseconds.
     quanta::Instant::now();
     let network = Network::for_node(&config.node)?;

@@ -13,12 +13,15 @@ pub(crate) struct ScriptMemory {
     unit_count: usize,
     units: Semaphore,
     overcommit_permit: Semaphore,
+    /// Also bounds the script that has the overcommit permit.
+    pub max_script_bytes: usize,
 }
 
 impl ScriptMemory {
-    pub fn new(limit_bytes: usize) -> Self {
+    pub fn new(limit_bytes: usize, max_script_bytes: usize) -> Self {
         let unit_count = (limit_bytes / UNIT_BYTES).min(u32::MAX as usize);
-        Self { unit_count, units: Semaphore::new(unit_count), overcommit_permit: Semaphore::new(1) }
+        let (units, overcommit_permit) = (Semaphore::new(unit_count), Semaphore::new(1));
+        Self { unit_count, units, overcommit_permit, max_script_bytes }
     }
 
     /// Excludes the script that has the overcommit permit.
@@ -36,18 +39,32 @@ pub(crate) struct ScriptCharge {
     pub interpreter_bytes: usize,
     /// The reply of the script's last command.
     pub reply_bytes: usize,
+    /// The last [`Self::try_raise`] asked for more than one script may have.
+    pub is_oversized: bool,
 }
 
 impl ScriptCharge {
     pub fn new(memory: &'static ScriptMemory) -> Self {
         let units = memory.units.try_acquire_many(0).expect("the semaphore is never closed");
-        Self { memory, units, overcommit_permit: None, interpreter_bytes: 0, reply_bytes: 0 }
+        Self {
+            memory,
+            units,
+            overcommit_permit: None,
+            interpreter_bytes: 0,
+            reply_bytes: 0,
+            is_oversized: false,
+        }
     }
 
     /// Raises the charge to cover both fields and `other_bytes`, unless that needs a wait.
     #[inline]
     pub fn try_raise(&mut self, other_bytes: usize) -> bool {
-        let unit_count = (self.interpreter_bytes + self.reply_bytes + other_bytes) / UNIT_BYTES;
+        let total_bytes = self.interpreter_bytes + self.reply_bytes + other_bytes;
+        self.is_oversized = total_bytes > self.memory.max_script_bytes;
+        if self.is_oversized {
+            return false;
+        }
+        let unit_count = total_bytes / UNIT_BYTES;
         // A few large scripts must not make all the others wait.
         let is_large = unit_count > self.memory.unit_count / 16;
         let spare_count = if is_large { self.memory.unit_count / 4 } else { 0 };

@@ -96,7 +96,7 @@ impl ServerContext<'_> {
     ) -> CommandResult<Option<usize>> {
         let (memory, offset) = (&self.node.client_memory, self.reply.get_offset());
         let table_bytes = self.execution.measure_peak_table_bytes();
-        let max_total_bytes = memory.limit_bytes.max(MAX_ENCODING_RATIO * table_bytes);
+        let max_total_bytes = self.find_reply_limit(MAX_ENCODING_RATIO * table_bytes);
         let max_bytes = max_total_bytes.saturating_sub(offset);
         if let Some(length) = measured_bytes.filter(|&length| length > max_bytes) {
             let total_bytes = offset + length;
@@ -143,6 +143,14 @@ impl ServerContext<'_> {
             && (!self.execution.has_written() || self.execution.can_undo_writes())
     }
 
+    /// The largest reply of a command whose data has at most `data_bytes`.
+    pub(super) fn find_reply_limit(&self, data_bytes: usize) -> usize {
+        self.node
+            .client_memory
+            .limit_bytes
+            .max(data_bytes.min(self.node.config.max_operation_bytes))
+    }
+
     fn try_reserve_script_reply(&mut self, bytes: usize) -> bool {
         self.execution.get_script_charge().reply_bytes = bytes;
         self.execution.try_raise_script_charge()
@@ -178,6 +186,13 @@ impl ServerContext<'_> {
         let mut request = pin!(self.execution.get_script_charge().request_overcommit_permit());
         let start = Instant::now();
         while !self.execution.try_raise_script_charge() {
+            if self.execution.get_script_charge().is_oversized {
+                self.execution.roll_back();
+                let max_bytes = self.node.client_memory.scripts.max_script_bytes;
+                return Err(make_coded_error(format!(
+                    "OOM the script needs more than the {max_bytes} bytes that --total-memory allows"
+                )));
+            }
             self.execution.prepare_suspension();
             // A release wakes nobody, so the script checks again.
             if let Ok(permit) = tokio::time::timeout(RETRY_INTERVAL, request.as_mut()).await {

@@ -116,7 +116,7 @@ impl Node {
                 &controller.get_topology(),
                 ownership.node_id,
             ),
-            client_memory: ClientMemory::new(&config, ownership.max_memory_bytes()),
+            client_memory: ClientMemory::new(&config),
             scan_durations: ScanDurations::default(),
             key_counts: KeyCounts::default(),
             keyspace_calls: KeyspaceCalls::default(),

@@ -343,8 +343,9 @@ mod tests {
     fn message_of_an_earlier_owner_is_dropped_after_one_of_a_later_owner() {
         let flags = "compute --zone a --listen 127.0.0.1:1 --controllers 127.0.0.1:2".split(' ');
         let matches = ComputeConfig::augment_args(Command::new("compute")).get_matches_from(flags);
-        let config = ComputeConfig::from_arg_matches(&matches).unwrap();
-        let memory = Box::leak(Box::new(ClientMemory::new(&config, 1 << 30)));
+        let mut config = ComputeConfig::from_arg_matches(&matches).unwrap();
+        crate::memory_plan::apply_memory_plan(&mut config).unwrap();
+        let memory = Box::leak(Box::new(ClientMemory::new(&config)));
         let (remote, role) = (([127, 0, 0, 1], 1).into(), EndpointRole::Primary);
         let endpoints = Endpoints { remote, local: remote, file_descriptor: -1, role };
         let client = Clients::default().register(&config, memory, endpoints, Waker::noop().clone());

@@ -14,14 +14,14 @@ use super::allocator::purge_unused_pages;
 use super::defragmenter::Defragmenter;
 use crate::slot_store::SlotStore;
 
-/// The rest is for fragmentation, for large keys while they are built, and for socket buffers.
-const DEFAULT_LIMIT_PERCENT: u64 = 70;
 /// Above this share of the limit, background loading keeps keys without their values.
 const LOADING_LIMIT_PERCENT: u64 = 90;
 /// Above this share, eviction has not kept up. Writes wait.
 const REFUSAL_LIMIT_PERCENT: u64 = 120;
 /// Above this share, expiry reads no evicted keys while eviction makes progress.
 const BACKLOG_LIMIT_PERCENT: u64 = 105;
+/// Large keys that are being built can take this share in addition to the limit.
+const UNCOUNTED_LOADING_PERCENT: u64 = 20;
 const EVICTION_TARGET_PERCENT: u64 = 98;
 /// The size of a fingerprint.
 const EVICTED_KEY_BYTES: u64 = 8;
@@ -40,9 +40,18 @@ const FUTILE_ROUND_COUNT: u64 = UNFORCED_ROUND_COUNT + ROUNDS_PER_PASS;
 const PURGE_LIMIT_PERCENT: u64 = 110;
 const PURGE_OVERHEAD_BYTES: u64 = 100_000_000;
 const PURGE_INTERVAL: Duration = Duration::from_millis(100);
+/// Above this share of `--total-memory`, the pages that are freed in that interval could exhaust it.
+const URGENT_PURGE_PERCENT: u64 = 60;
+const URGENT_PURGE_INTERVAL: Duration = Duration::from_millis(10);
+/// Loads of large keys wait if they would take the process above this share of `--total-memory`.
+const MAX_LOADED_PERCENT: u64 = 85;
+/// The memory that building a key takes, in percent of its size in storage.
+const BUILT_KEY_PERCENT: u64 = 150;
 
 pub(crate) struct MemoryBudget {
-    /// From `--max-memory` or the machine's size.
+    /// `--total-memory`.
+    total_bytes: u64,
+    /// `--max-memory`.
     max_limit_bytes: u64,
     limit_bytes: AtomicU64,
     /// The usage at which writes wait. After the limit is lowered, it follows the usage down.
@@ -50,26 +59,25 @@ pub(crate) struct MemoryBudget {
     table_bytes: AtomicU64,
     /// The tables of slots that other nodes own.
     pub(super) followed_bytes: Arc<AtomicU64>,
+    /// The estimated size of the large keys that are being built.
+    pub(super) loading_bytes: Arc<AtomicU64>,
     is_eviction_futile: AtomicBool,
     is_eviction_active: AtomicBool,
 }
 
 impl MemoryBudget {
-    /// Without `limit_bytes`, the limit follows from the cgroup's or the machine's memory.
-    pub fn new(limit_bytes: Option<u64>) -> anyhow::Result<Self> {
-        let limit_bytes = match limit_bytes {
-            Some(limit_bytes) => limit_bytes,
-            None => read_available_memory()? / 100 * DEFAULT_LIMIT_PERCENT,
-        };
-        Ok(Self {
+    pub fn new(limit_bytes: u64, total_bytes: u64) -> Self {
+        Self {
+            total_bytes,
             max_limit_bytes: limit_bytes,
             limit_bytes: limit_bytes.into(),
             refusal_bytes: calculate_share(limit_bytes, REFUSAL_LIMIT_PERCENT).into(),
             table_bytes: AtomicU64::new(0),
             followed_bytes: Arc::default(),
+            loading_bytes: Arc::default(),
             is_eviction_futile: AtomicBool::new(false),
             is_eviction_active: AtomicBool::new(false),
-        })
+        }
     }
 
     pub fn limit_bytes(&self) -> u64 {
@@ -120,12 +128,27 @@ impl MemoryBudget {
     /// Runs on a thread of its own, since a purge of gigabytes would delay eviction.
     pub(super) fn limit_unused_pages(&self) {
         loop {
-            std::thread::sleep(PURGE_INTERVAL);
-            let resident_bytes = read_resident_bytes().saturating_sub(PURGE_OVERHEAD_BYTES);
-            if resident_bytes > self.get_share(PURGE_LIMIT_PERCENT) {
+            let resident_bytes = read_resident_bytes();
+            let is_purged = resident_bytes.saturating_sub(PURGE_OVERHEAD_BYTES)
+                > self.get_share(PURGE_LIMIT_PERCENT);
+            if is_purged {
                 purge_unused_pages();
             }
+            let is_urgent = is_purged
+                && resident_bytes > calculate_share(self.total_bytes, URGENT_PURGE_PERCENT);
+            std::thread::sleep(if is_urgent { URGENT_PURGE_INTERVAL } else { PURGE_INTERVAL });
         }
+    }
+
+    /// The tables' size would not do: an evicted key takes memory until it is deallocated and purged.
+    pub(super) fn has_memory_for_loads(&self) -> bool {
+        read_resident_bytes() + calculate_share(self.loading_bytes.load(Relaxed), BUILT_KEY_PERCENT)
+            <= calculate_share(self.total_bytes, MAX_LOADED_PERCENT)
+    }
+
+    /// Eviction makes room for this much of the large keys before they are installed.
+    fn get_loading_excess(&self) -> u64 {
+        self.loading_bytes.load(Relaxed).saturating_sub(self.get_share(UNCOUNTED_LOADING_PERCENT))
     }
 
     fn get_share(&self, percent: u64) -> u64 {
@@ -167,15 +190,6 @@ pub(crate) fn read_resident_bytes() -> u64 {
     memory.map_or(0, |memory| memory.resident * procfs::page_size())
 }
 
-fn read_available_memory() -> anyhow::Result<u64> {
-    let pid = sysinfo::Pid::from_u32(std::process::id());
-    let mut system = sysinfo::System::new()?;
-    system.refresh_memory();
-    system.refresh_processes(sysinfo::ProcessesToUpdate::Some(&[pid]), false);
-    let cgroup = system.process(pid).and_then(sysinfo::Process::cgroup_limits);
-    Ok(cgroup.map_or(system.total_memory(), |limits| limits.total_memory))
-}
-
 impl ResidencyManager {
     /// Runs on a thread of its own. `arenas` are those of the event loops.
     pub(super) fn run_eviction(self: Arc<Self>, arenas: &[u32]) {
@@ -185,14 +199,15 @@ impl ResidencyManager {
         let (mut exhausted_round_count, mut empty_round_count) = (0, 0);
         loop {
             let used_bytes = self.memory.sample_usage(&*self.slots);
-            let is_exhausted = used_bytes >= self.memory.get_share(REFUSAL_LIMIT_PERCENT);
+            let needed_bytes = used_bytes + self.memory.get_loading_excess();
+            let is_exhausted = needed_bytes >= self.memory.get_share(REFUSAL_LIMIT_PERCENT);
             exhausted_round_count = if is_exhausted { exhausted_round_count + 1 } else { 0 };
             let is_futile =
                 exhausted_round_count > FUTILE_ROUND_COUNT && self.memory.is_exhausted();
             self.memory.is_eviction_futile.store(is_futile, Relaxed);
             let mut is_behind = false;
-            if used_bytes > self.memory.limit_bytes() {
-                let excess_bytes = used_bytes - self.memory.get_share(EVICTION_TARGET_PERCENT);
+            if needed_bytes > self.memory.limit_bytes() {
+                let excess_bytes = needed_bytes - self.memory.get_share(EVICTION_TARGET_PERCENT);
                 let is_forced = exhausted_round_count > UNFORCED_ROUND_COUNT;
                 let evicted_bytes = self.evict_round(&mut position, excess_bytes, is_forced);
                 self.metrics.evicted_bytes.inc_by(evicted_bytes);

@@ -110,7 +110,9 @@ impl ResidencyManager {
             config.ownership.loader_threads.map_or(default_thread_count, usize::from);
         let (metrics, max_load_rate) =
             (Metrics::register(registry), config.ownership.max_load_rate.as_u64());
-        let memory = MemoryBudget::new(config.ownership.max_memory.map(|size| size.as_u64()))?;
+        let [limit_bytes, total_bytes] = [config.ownership.max_memory, config.total_memory]
+            .map(|size| size.expect("the memory plan is applied").as_u64());
+        let memory = MemoryBudget::new(limit_bytes, total_bytes);
         let reader = StorageReader {
             digest_relay: DigestRelay::new(network.clone(), controller.clone()),
             network,
@@ -149,6 +151,7 @@ impl ResidencyManager {
                 listing_interval: LISTING_INTERVAL,
                 hot_set_percent: config.ownership.hot_set_percent,
                 followed_bytes: memory.followed_bytes.clone(),
+                loading_bytes: memory.loading_bytes.clone(),
             },
             memory,
             metrics,
@@ -310,6 +313,10 @@ impl Host for ResidencyManager {
 
     fn read_access_time_ms(&self, slot: Slot) -> u64 {
         self.read_expiry_time_ms(slot)
+    }
+
+    fn has_memory_for_loads(&self) -> bool {
+        self.memory.has_memory_for_loads()
     }
 
     fn get_memory_status(&self) -> MemoryStatus {

@@ -46,6 +46,7 @@ fn create_lifecycle(node: NodeId) -> Lifecycle {
         listing_interval: Duration::from_secs(5),
         hot_set_percent: 100,
         followed_bytes: Arc::default(),
+        loading_bytes: Arc::default(),
     };
     Lifecycle::new(node, Incarnation(1), config)
 }

@@ -20,6 +20,8 @@ use crate::memory::Reservation;
 /// A range is at least this many times the size from which a key is large.
 const MIN_RANGE_FACTOR: u64 = 4;
 const MAX_RANGE_COUNT: u64 = 12;
+/// So many retries, which take about 2 s, let eviction free memory for a key.
+const MAX_MEMORY_ATTEMPT_COUNT: u32 = 12;
 
 pub(crate) struct KeyLoad {
     pub key: Bytes,
@@ -92,6 +94,9 @@ impl<H: Host> Run<'_, H> {
     pub(super) async fn load_key(&mut self, key: &Arc<KeyLoad>) {
         if !self.reserve_memory(key) {
             return self.finish_key(key, KeyResult::Skipped);
+        }
+        if self.load.attempt < MAX_MEMORY_ATTEMPT_COUNT && !self.host.has_memory_for_loads() {
+            return self.retry_work(Work::Key(key.clone()), self.load.destinations.clone());
         }
         let Some(guard) = self.begin_key(key).await else {
             return self.finish_key(key, KeyResult::Unneeded);

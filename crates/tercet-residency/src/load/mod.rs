@@ -56,6 +56,9 @@ pub trait Host: Sync {
 
     fn get_memory_status(&self) -> MemoryStatus;
 
+    /// Whether the memory that the process does not use yet suffices for the keys that are being built.
+    fn has_memory_for_loads(&self) -> bool;
+
     /// A key above this size cannot be fetched on demand.
     fn get_large_key_bytes(&self) -> u64;
 }

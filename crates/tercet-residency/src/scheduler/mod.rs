@@ -48,6 +48,8 @@ pub struct SchedulerConfig {
     pub hot_set_percent: u8,
     /// Kept at the size of all followed tables.
     pub followed_bytes: Arc<AtomicU64>,
+    /// Kept at the estimated size of the large keys that are being built.
+    pub loading_bytes: Arc<AtomicU64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -76,8 +78,6 @@ pub(crate) struct LoadScheduler {
     pub loading_slots: BTreeSet<Slot>,
     queue: LoadQueue,
     hot_keys: HotKeyPlanner,
-    /// The estimated size of the large keys that are being built.
-    loading_bytes: Arc<AtomicU64>,
     /// Slots that may need a listing or a pass over their log now.
     due_slots: BTreeSet<Slot>,
     follow_time: Time,
@@ -93,7 +93,6 @@ impl LoadScheduler {
         Self {
             queue: LoadQueue::new(config.stream_count),
             hot_keys: HotKeyPlanner::new(),
-            loading_bytes: Arc::default(),
             config,
             hasher: KeyHasher::new(0),
             entries: SlotArray::new(),
@@ -391,7 +390,7 @@ impl LoadScheduler {
         let entry = self.entries.get_mut(slot).expect("the key's slot has an entry");
         entry.keys.entry(key.clone()).or_insert_with(|| {
             let (key, destinations) = (
-                KeyLoad::new(key, bytes, self.loading_bytes.clone()),
+                KeyLoad::new(key, bytes, self.config.loading_bytes.clone()),
                 vec![entry.destination.clone()],
             );
             let priority = entry.goal.get_key_priority();

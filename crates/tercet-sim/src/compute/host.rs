@@ -84,6 +84,10 @@ impl Host for SimulatedHost {
         self.lock().access_time_ms
     }
 
+    fn has_memory_for_loads(&self) -> bool {
+        true
+    }
+
     fn get_memory_status(&self) -> MemoryStatus {
         self.lock().memory
     }

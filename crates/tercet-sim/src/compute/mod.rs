@@ -226,6 +226,7 @@ impl ComputeProcess {
             listing_interval: Duration::from_millis(context.choose(&[200, 200, 5000])),
             hot_set_percent: context.choose(&[15, 60, 100]),
             followed_bytes: self.followed_bytes.clone(),
+            loading_bytes: Arc::default(),
         };
         let mut shared = self.shared.lock();
         shared.large_key_bytes = context.choose(&[32, 256, 1 << 20]);

@@ -100,3 +100,28 @@ fn writes_do_not_wait_for_eviction_after_maxmemory_is_lowered() {
         client.read_info_counter("used_memory_dataset") <= 5 << 20
     });
 }
+
+#[test]
+fn one_request_reply_or_script_gets_a_share_of_the_total_memory() {
+    let cluster = configure_single_node().env("TERCET_TOTAL_MEMORY", "1GiB").start();
+    let mut client = Client::connect_to_first(&cluster);
+    client.0.set_timeout(DEFAULT_TIMEOUT);
+    let max_memory = client.read_info_counter("maxmemory");
+    assert!((300_000_000..400_000_000).contains(&max_memory), "maxmemory is {max_memory}");
+    assert_eq!(client.read_info_counter("maxclients"), 768);
+
+    let format_script = |megabytes| {
+        format!(
+            "EVAL 'local parts = {{}} redis.call(\"INCR\", KEYS[1]) for n = 1, {megabytes} do \
+             parts[n] = n .. (\"x\"):rep(1e6) end return #parts' 1 count"
+        )
+    };
+    client.assert_replies(&format_script(5), "5");
+    client.assert_replies(&format_script(100), "-OOM the script needs more than...");
+    client.wait_for_reply("GET count", "1");
+
+    fill_key(&mut client, "list", 80_000, "'RPUSH', key, value");
+    client.assert_replies("LRANGE list 0 -1", "-ERR the reply has...");
+    client.0.send_raw(b"*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$100000000\r\n").unwrap();
+    client.assert_received("-ERR Protocol error...");
+}

@@ -4,6 +4,7 @@
 mod evacuation;
 mod isolation;
 mod latency;
+mod memory_limit;
 
 use tercet_bench::experiment::{Experiment, System};
 use tercet_chaos::history::Outcome;

@@ -159,8 +159,7 @@ impl ServerContext<'_> {
     /// `bytes` is from [`KeyArray::finish_batch`].
     pub(super) async fn reserve_key_array(&mut self, bytes: usize) -> CommandResult {
         // Names are read from storage if necessary, so they can exceed the node's memory.
-        let max_memory_bytes = self.node.ownership.max_memory_bytes() as usize;
-        let max_bytes = self.node.client_memory.limit_bytes.max(max_memory_bytes);
+        let max_bytes = self.find_reply_limit(self.node.ownership.max_memory_bytes() as usize);
         if bytes > max_bytes + max_bytes / 2 {
             return Err(format!(
                 "the reply exceeds {max_bytes} bytes; use SCAN with a small COUNT"
