@@ -12,6 +12,8 @@ use crate::{NodeId, QUORUM_SIZE, Time};
 pub const CONFIRMATION_INTERVAL: Duration = Duration::from_micros(200);
 /// Rounds may be this far ahead of the pace, so that occasional reads do not wait for it.
 const MAX_PACE_ADVANCE: Duration = CONFIRMATION_INTERVAL.saturating_mul(2);
+/// The next read usually starts a round that is due, so a timer for it may be this late.
+const TIMER_SLACK: Duration = Duration::from_micros(150);
 /// A late replica gets a renewal this often, because TCP retransmits a lost packet when a later
 /// one arrives, and otherwise only after 200 ms.
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(10);
@@ -68,7 +70,8 @@ impl LeaseHolder {
         }
         let delay = self.pace_time.duration_since(now + MAX_PACE_ADVANCE);
         if !delay.is_zero() {
-            return ConfirmationRound { targets: Vec::new(), next_poll_time: Some(now + delay) };
+            let next_poll_time = Some(now + delay + TIMER_SLACK);
+            return ConfirmationRound { targets: Vec::new(), next_poll_time };
         }
         self.pace_time = self.pace_time.max(now) + CONFIRMATION_INTERVAL;
         round
