@@ -41,7 +41,7 @@ use tercet_engine::fs::LocalFileSystem;
 use tercet_log::replica::{ConnectionId, ProtocolError};
 use tercet_log::{Incarnation, NodeId, Slot, Time};
 use tercet_net::data_directory::prepare_data_directory;
-use tercet_net::threads::spawn_runtime;
+use tercet_net::threads::{shorten_time_slice, spawn_runtime};
 use tercet_net::{Listener, Network, Service, clock, disk_trust};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, mpsc};
@@ -171,6 +171,10 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     fetch::spawn_task(&server, fetch_job_receiver)
         .context("cannot set up asynchronous reads; check the sysctl fs.aio-max-nr")?;
     server.append_runtime.spawn(append::write_batches(server.clone(), writer));
+    // This thread grants the leases for which reads wait. Threads that start later would inherit this.
+    if let Err(error) = shorten_time_slice() {
+        tracing::warn!(%error, "cannot shorten the time slice of the lease thread, so reads may be slower");
+    }
     tokio::spawn(accept_connections(server.clone(), listener));
     tokio::spawn(follow_topology(server.clone()));
     tokio::spawn(control::watch_peers(server.clone()));
