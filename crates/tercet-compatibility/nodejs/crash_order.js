@@ -1,6 +1,6 @@
 // Writes to the slot of `order` through several ioredis clients with default settings, across a fault.
 //
-// Usage: crash_order.js ioredis5|ioredis6 busy|reading-busy|idle|watch STOP_FILE PORT
+// Usage: crash_order.js ioredis5|ioredis6 busy|reading-busy|stalling-busy|idle|watch STOP_FILE PORT
 // Prints `ready` before the fault may start, and one line of counts for each client at the end.
 
 import { existsSync } from "node:fs";
@@ -61,6 +61,8 @@ class Writer {
   }
 }
 
+let hasStalled = false;
+
 async function waitForStop() {
   while (!existsSync(stopFile)) await sleep(10);
 }
@@ -77,6 +79,17 @@ const scenarios = {
     for (; !existsSync(stopFile); await sleep(5)) {
       writer.send();
       for (const key of ["a", "b", "c"]) writer.client.get(key).catch(() => {});
+    }
+  },
+
+  // The process stalls for longer than a window lasts, once some of the client's retries have ended.
+  async "stalling-busy"(writer) {
+    for (; !existsSync(stopFile); await sleep(5)) {
+      writer.send();
+      if (!hasStalled && writer.errors.length > 1) {
+        hasStalled = true;
+        Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1200);
+      }
     }
   },
 

@@ -141,7 +141,7 @@ async fn close_connections_without_leases(node: &'static Node) {
             tracing::warn!("closing client connections, because no slot has a lease");
             open_clients = node.clients.collect_all();
             let slots = SlotRange::ALL.iter().filter(|&slot| node.slots.is_served(slot));
-            slots.for_each(|slot| node.ownership.recoveries.begin_outage(slot));
+            slots.for_each(|slot| node.ownership.recoveries.begin_silent_outage(slot));
         }
         let has_lease = |slot| !lacks_lease(node, slot, check_start);
         node.ownership.recoveries.end_outages(read_time(), has_lease);

@@ -52,6 +52,11 @@ pub trait Host {
     /// Whether `error` is a redirect that names a failed node.
     fn is_target_down(&self, error: &CommandError) -> bool;
     fn get_recovery(&self, slot: Slot, now: Time) -> SlotRecovery;
+    /// Whether a node left requests unanswered in the slot's last failure, without closing their
+    /// connections: a failed owner whose process may still exist, or this node while it lacked leases.
+    fn follows_silence(&self, _slot: Slot) -> bool {
+        false
+    }
     /// A request for `slot` was refused, and its retry may come when the slot has recovered.
     fn record_outage(&self, slot: Slot);
 

@@ -13,6 +13,14 @@ use tercet_log::{Slot, Time};
 
 use crate::{ClientProfile, Host, PipelineState};
 
+/// A client that is short of CPU time, or waits for a node's map, is still covered if it is this late
+/// with its first write, and again with its last retry.
+const MAX_CLIENT_DELAY: Duration = Duration::from_secs(2);
+const MAX_BUSY_GAP: Duration = Duration::from_millis(20);
+const MIN_STALL_DURATION: Duration = Duration::from_millis(150);
+/// A client whose process has stalled has not run its retry timers meanwhile.
+const DURATION_AFTER_STALL: Duration = Duration::from_millis(600);
+
 /// How a library repeats the writes that had no reply or a retryable error when their slot failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FailoverRetry {
@@ -24,7 +32,7 @@ pub enum FailoverRetry {
     /// slots to a random node. An idle client starts that at any later time.
     OnRandomNodes {
         duration: Duration,
-        /// Replaces `duration` after a node has left requests unanswered.
+        /// Replaces `duration` after a [silence](Host::follows_silence).
         duration_after_silence: Duration,
     },
 }
@@ -47,23 +55,36 @@ pub struct SlotRecovery {
     pub outage_end: Option<Time>,
 }
 
-/// The state of one connection.
-#[derive(Clone, Copy, Debug)]
+/// What the gaps between a window's refused writes have shown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum WritePace {
+    #[default]
+    Unknown,
+    /// Some were so short that a long one presumably means a stall of the client.
+    Busy,
+    Slow,
+}
+
+/// The state of one connection. A library that retries on random nodes gets a window of its own, from
+/// the connection's first write for a recovered slot, since its retries follow its own map and timers.
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RetryWindow {
-    /// The client's map has the takeovers up to this time, once `deadline` has passed.
+    connection_time: Time,
+    /// The connection has had a window for the recoveries up to this time, once `deadline` has passed.
     known_until: Time,
-    /// Until `deadline`, writes are refused for the slots that were taken over after this time.
+    /// Until `deadline`, writes are refused for the slots that recovered after this time.
     previously_known_until: Time,
     deadline: Time,
+    /// No stall of the client extends the window beyond this.
+    max_deadline: Time,
+    /// `None` until the window's first refusal.
+    last_refusal_time: Option<Time>,
+    pace: WritePace,
 }
 
 impl RetryWindow {
     pub fn new(connection_time: Time) -> Self {
-        Self {
-            known_until: connection_time,
-            previously_known_until: connection_time,
-            deadline: Time(0),
-        }
+        Self { connection_time, ..Self::default() }
     }
 
     /// Returns whether a write that arrived at `arrival` may be a retry, and so must not execute.
@@ -75,29 +96,45 @@ impl RetryWindow {
         arrival: Time,
         now: Time,
     ) -> bool {
-        let (FailoverRetry::Within(duration) | FailoverRetry::OnRandomNodes { duration, .. }) =
-            retry
-        else {
+        let Some(recovery_time) = recovery.takeover_time.max(recovery.outage_end) else {
             return false;
         };
-        if let (FailoverRetry::OnRandomNodes { .. }, Some(takeover_time)) =
-            (retry, recovery.takeover_time)
-        {
-            if takeover_time > self.known_until {
-                if arrival >= self.deadline {
-                    self.previously_known_until = self.known_until;
-                }
-                self.known_until = now.max(takeover_time);
-                self.deadline = self.known_until + duration;
+        let duration = retry.get_duration();
+        if !matches!(retry, FailoverRetry::OnRandomNodes { .. }) {
+            return retry != FailoverRetry::Unguarded && arrival < recovery_time + duration;
+        }
+        let may_have_old_map =
+            recovery.takeover_time > Some(self.known_until.max(self.connection_time));
+        let may_be_late = recovery_time > self.known_until
+            && arrival < recovery_time + duration + MAX_CLIENT_DELAY;
+        if may_have_old_map || may_be_late {
+            if arrival >= self.deadline {
+                self.previously_known_until = self.known_until;
+                (self.last_refusal_time, self.pace) = (None, WritePace::Unknown);
             }
-            if takeover_time > self.previously_known_until && arrival < self.deadline {
-                return true;
+            self.known_until = now.max(recovery_time);
+            self.deadline = self.deadline.max(self.known_until + duration);
+            self.max_deadline = self.deadline + MAX_CLIENT_DELAY;
+        }
+        recovery_time > self.previously_known_until && self.extend_window(arrival)
+    }
+
+    /// Returns whether the connection's window includes `arrival`.
+    fn extend_window(&mut self, arrival: Time) -> bool {
+        if let Some(gap) = self.last_refusal_time.map(|time| arrival.duration_since(time)) {
+            if gap > MIN_STALL_DURATION && self.pace != WritePace::Slow {
+                self.deadline =
+                    self.deadline.max(arrival + DURATION_AFTER_STALL).min(self.max_deadline);
+            }
+            if gap < MAX_BUSY_GAP {
+                self.pace = WritePace::Busy;
+            } else if gap > MIN_STALL_DURATION && self.pace == WritePace::Unknown {
+                self.pace = WritePace::Slow;
             }
         }
-        recovery
-            .takeover_time
-            .max(recovery.outage_end)
-            .is_some_and(|time| arrival < time + duration)
+        // The first write that executes ends the window for good.
+        self.last_refusal_time = Some(arrival).filter(|_| arrival < self.deadline);
+        self.last_refusal_time.is_some()
     }
 }
 
@@ -120,7 +157,12 @@ impl PipelineState {
         arrival: Time,
         now: Time,
     ) -> bool {
-        let retry = self.get_failover_retry(host.get_profile());
+        let mut retry = self.get_failover_retry(host.get_profile());
+        if let FailoverRetry::OnRandomNodes { duration, duration_after_silence } = &mut retry
+            && host.follows_silence(slot)
+        {
+            *duration = *duration_after_silence;
+        }
         retry != FailoverRetry::Unguarded && {
             let mut window = self.retry_window.get();
             let is_refused =
@@ -145,15 +187,17 @@ mod tests {
     use super::*;
 
     const DURATION: Duration = Duration::from_secs(1);
-    const SCATTERED: FailoverRetry =
-        FailoverRetry::OnRandomNodes { duration: DURATION, duration_after_silence: DURATION };
+    const SCATTERED: FailoverRetry = FailoverRetry::OnRandomNodes {
+        duration: DURATION,
+        duration_after_silence: Duration::from_secs(3),
+    };
 
     fn make_time(milliseconds: u64) -> Time {
         Time(0) + Duration::from_millis(milliseconds)
     }
 
     fn make_takeover(milliseconds: u64) -> SlotRecovery {
-        SlotRecovery { takeover_time: Some(make_time(milliseconds)), outage_end: None }
+        SlotRecovery { takeover_time: Some(make_time(milliseconds)), ..Default::default() }
     }
 
     /// Returns the times of the refused ones among `writes`, which are sent on one connection.
@@ -178,23 +222,42 @@ mod tests {
     }
 
     #[test]
-    fn new_connection_is_refused_until_the_duration_has_passed_since_the_takeover() {
-        let writes = [600, 1099, 1100, 9000].map(|time| (make_takeover(100), time));
-        assert_eq!(collect_refused_times(SCATTERED, 500, writes), [600, 1099]);
+    fn new_connection_has_a_window_only_if_its_first_write_comes_soon() {
+        let writes = [2600, 2800, 3599, 3600, 9000].map(|time| (make_takeover(100), time));
+        assert_eq!(collect_refused_times(SCATTERED, 500, writes), [2600, 2800, 3599]);
+        assert_eq!(collect_refused_times(SCATTERED, 500, [(make_takeover(100), 3100)]), []);
+    }
+
+    #[test]
+    fn stall_of_a_busy_client_extends_its_window_up_to_a_limit() {
+        let collect_times = |times: &[u64]| {
+            collect_refused_times(
+                SCATTERED,
+                0,
+                times.iter().map(|&time| (make_takeover(100), time)),
+            )
+        };
+        assert_eq!(
+            collect_times(&[100, 105, 1500, 1600, 1700, 1800, 1900, 2000, 2100, 2500]),
+            [100, 105, 1500, 1600, 1700, 1800, 1900, 2000]
+        );
+        assert_eq!(collect_times(&[100, 105, 1500, 3099, 3100]), [100, 105, 1500, 3099]);
+        assert_eq!(collect_times(&[100, 400, 700, 1000, 1300]), [100, 400, 700, 1000]);
+        assert_eq!(collect_times(&[100, 1500, 2100]), [100, 1500]);
     }
 
     #[test]
     fn older_connection_has_one_window_from_its_first_write() {
-        let writes = [5000, 5999, 6000, 9000].map(|time| (make_takeover(100), time));
-        assert_eq!(collect_refused_times(SCATTERED, 0, writes), [5000, 5999]);
+        let writes = [5000, 5200, 5999, 6000, 9000].map(|time| (make_takeover(100), time));
+        assert_eq!(collect_refused_times(SCATTERED, 0, writes), [5000, 5200, 5999]);
         assert_eq!(collect_refused_times(FailoverRetry::Within(DURATION), 0, writes), []);
     }
 
     #[test]
     fn window_covers_all_earlier_takeovers_and_none_that_had_its_own() {
         let [first, second, third] = [100, 200, 7000].map(make_takeover);
-        let writes = [(first, 5000), (second, 5500), (second, 6000), (third, 9000), (first, 9001)];
-        assert_eq!(collect_refused_times(SCATTERED, 0, writes), [5000, 5500, 9000]);
+        let writes = [(first, 5000), (second, 5400), (second, 6000), (third, 9000), (first, 9001)];
+        assert_eq!(collect_refused_times(SCATTERED, 0, writes), [5000, 5400, 9000]);
     }
 
     #[test]
@@ -206,9 +269,9 @@ mod tests {
 
     #[test]
     fn outage_without_a_new_owner_opens_no_later_window() {
-        let recovery = SlotRecovery { takeover_time: None, outage_end: Some(make_time(100)) };
-        let writes = [1099, 1100].map(|time| (recovery, time));
-        assert_eq!(collect_refused_times(SCATTERED, 0, writes), [1099]);
+        let recovery = SlotRecovery { outage_end: Some(make_time(100)), ..Default::default() };
+        let writes = [1099, 1300, 2098, 2099].map(|time| (recovery, time));
+        assert_eq!(collect_refused_times(SCATTERED, 0, writes), [1099, 1300, 2098]);
         assert_eq!(collect_refused_times(SCATTERED, 0, [(recovery, 5000)]), []);
     }
 

@@ -80,7 +80,7 @@ fn assert_no_faulty_write(programs: &[Program], inject_fault: impl FnOnce(&Clust
 }
 
 /// Kills `owner` while its last writes are in the replicas' sockets, so they commit without a reply.
-fn kill_during_commit(cluster: &Cluster, owner: NodeIndex) {
+pub fn kill_during_commit(cluster: &Cluster, owner: NodeIndex) {
     let storage_nodes = cluster.find_nodes(Role::Storage);
     storage_nodes.iter().for_each(|&index| cluster.pause(index));
     std::thread::sleep(Duration::from_millis(50));
@@ -88,11 +88,13 @@ fn kill_during_commit(cluster: &Cluster, owner: NodeIndex) {
     storage_nodes.iter().for_each(|&index| cluster.resume(index));
 }
 
-fn pause_storage_quorum(cluster: &Cluster, owner: NodeIndex) {
+pub fn pause_storage_quorum(cluster: &Cluster, owner: NodeIndex) {
+    let count_outages = || cluster.read_log(owner).matches("no slot has a lease").count();
+    let initial_count = count_outages();
     let storage_nodes = &cluster.find_nodes(Role::Storage)[..2];
     storage_nodes.iter().for_each(|&index| cluster.pause(index));
     wait_until("the owner has closed its connections", DEFAULT_TIMEOUT, || {
-        cluster.read_log(owner).contains("no slot has a lease")
+        count_outages() > initial_count
     });
     std::thread::sleep(Duration::from_secs(2));
     storage_nodes.iter().for_each(|&index| cluster.resume(index));
@@ -101,7 +103,7 @@ fn pause_storage_quorum(cluster: &Cluster, owner: NodeIndex) {
 /// Returns when a connection that is opened now would get no error.
 fn wait_for_window_end(cluster: &Cluster) {
     cluster.connect().call_until_success(["SET", "order", "1"]);
-    std::thread::sleep(Duration::from_secs(2));
+    std::thread::sleep(Duration::from_secs(7));
 }
 
 fn kill_and_wait(cluster: &Cluster, owner: NodeIndex) {
@@ -121,6 +123,12 @@ fn expect_reordered_writes(scenario: &'static str, inject_fault: impl FnOnce(&Cl
 #[test]
 fn concurrent_writes_keep_their_order_across_a_crash() {
     assert_no_faulty_write(&BUSY_PROGRAMS, kill_during_commit);
+}
+
+/// As when its machine is overloaded.
+#[test]
+fn concurrent_writes_keep_their_order_if_their_client_stalls_after_a_crash() {
+    assert_no_faulty_write(&[("ioredis5", "stalling-busy")], kill_during_commit);
 }
 
 #[test]
@@ -161,7 +169,7 @@ fn first_writes_of_a_client_that_was_idle_in_a_storage_outage_keep_their_order()
 /// It repeats the requests that it has sent to the silent node 2 s after it has reloaded its map.
 #[test]
 fn concurrent_writes_keep_their_order_while_their_former_owner_is_silent() {
-    expect_reordered_writes("reading-busy", |cluster, owner| {
+    assert_no_faulty_write(&[("ioredis6", "reading-busy")], |cluster, owner| {
         cluster.pause(owner);
         std::thread::sleep(Duration::from_secs(8));
         cluster.kill(owner);

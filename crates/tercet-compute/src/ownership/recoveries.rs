@@ -1,20 +1,26 @@
 //! When each slot last recovered from a failure, for [`tercet_pipeline::RetryWindow`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind::ConnectionRefused;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crossbeam_utils::atomic::AtomicCell;
 use tercet_cluster::{Owner, Topology};
 use tercet_log::writer::Claim;
 use tercet_log::{Incarnation, SLOT_COUNT, Slot, SlotRange, Time};
 use tercet_pipeline::SlotRecovery;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 const NEVER: Time = Time(0);
 const ONGOING: Time = Time(u64::MAX);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct RecoveryTimes {
     takeover_time: AtomicCell<Time>,
+    follows_silence: AtomicCell<bool>,
     outage_end: AtomicCell<Time>,
 }
 
@@ -41,8 +47,14 @@ impl Recoveries {
             |cell: &AtomicCell<Time>| Some(cell.load().min(now)).filter(|&time| time != NEVER);
         SlotRecovery {
             takeover_time: load(&times.takeover_time),
+
             outage_end: load(&times.outage_end),
         }
+    }
+
+    #[inline]
+    pub fn follows_silence(&self, slot: Slot) -> bool {
+        self.get_times(slot).follows_silence.load()
     }
 
     /// Call when a client is made to repeat its requests for `slot`, which this node should serve.
@@ -50,11 +62,22 @@ impl Recoveries {
         self.get_times(slot).outage_end.store(ONGOING);
     }
 
+    /// Call when this node has lost all its leases. It may then be slow to answer for the slot map too.
+    pub fn begin_silent_outage(&self, slot: Slot) {
+        self.get_times(slot).follows_silence.store(true);
+        self.begin_outage(slot);
+    }
+
     /// Ends the outages of the slots that no request has found available yet.
     pub fn end_outages(&self, now: Time, is_available: impl Fn(Slot) -> bool) {
         let slots = SlotRange::ALL.iter();
         let slots = slots.filter(|&slot| self.get_times(slot).outage_end.load() == ONGOING);
         slots.filter(|&slot| is_available(slot)).for_each(|slot| self.end_outage(slot, now));
+    }
+
+    fn set_silence(&self, ranges: &[SlotRange], is_silent: bool) {
+        let slots = ranges.iter().flat_map(|range| range.iter());
+        slots.for_each(|slot| self.get_times(slot).follows_silence.store(is_silent));
     }
 
     #[inline]
@@ -90,8 +113,40 @@ impl TakeoverRecorder {
             .for_each(|slot| self.recoveries.get_times(slot).takeover_time.store(time));
     }
 
+    /// A failed owner is silent until its host refuses a connection. That host has then closed the
+    /// clients' connections too.
+    fn probe_failed_owners(&self, previous: &Topology) {
+        let mut ranges_by_address = BTreeMap::<_, Vec<_>>::new();
+        for &(range, ref placement) in previous.slots.ranges() {
+            let Some(owner) = placement.advertised_owner else { continue };
+            if previous.is_owner_up(owner) && !self.topology.is_owner_up(owner) {
+                // Otherwise the node has restarted or was removed.
+                let node = self
+                    .topology
+                    .compute_nodes
+                    .get(&owner.node)
+                    .filter(|node| node.incarnation == owner.incarnation);
+                ranges_by_address
+                    .entry(node.map(|node| node.address.clone()))
+                    .or_default()
+                    .push(range);
+            }
+        }
+        for (address, ranges) in ranges_by_address {
+            self.recoveries.set_silence(&ranges, address.is_some());
+            let (Some(address), recoveries) = (address, self.recoveries.clone()) else { continue };
+            tokio::spawn(async move {
+                let result = timeout(PROBE_TIMEOUT, TcpStream::connect(address)).await;
+                if matches!(result, Ok(Err(error)) if error.kind() == ConnectionRefused) {
+                    recoveries.set_silence(&ranges, false);
+                }
+            });
+        }
+    }
+
     pub fn handle_topology(&mut self, topology: Arc<Topology>, now: Time) {
         let previous = std::mem::replace(&mut self.topology, topology.clone());
+        self.probe_failed_owners(&previous);
         for (range, old) in previous.slots.ranges() {
             let has_failed = old.advertised_owner.is_some_and(|owner| !topology.is_owner_up(owner));
             for (range, new) in topology.slots.iter_range(*range) {

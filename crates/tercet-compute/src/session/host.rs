@@ -132,6 +132,10 @@ impl Host for SessionHost<'_> {
         self.node.ownership.recoveries.get_recovery(slot, now)
     }
 
+    fn follows_silence(&self, slot: Slot) -> bool {
+        self.node.ownership.recoveries.follows_silence(slot)
+    }
+
     fn record_outage(&self, slot: Slot) {
         let (ownership, topology) = (&self.node.ownership, self.node.controller.get_topology());
         let owner = topology.slots.get(slot).map(|placement| placement.assigned_owner);

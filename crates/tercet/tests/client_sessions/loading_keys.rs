@@ -118,14 +118,13 @@ fn command_has_its_resident_result_or_no_effect() {
 #[test]
 fn libraries_that_mishandle_tryagain_wait_for_a_load() {
     let mut cluster = start_single_node();
-    let fill = "for n = 1, 4000 do redis.call('ZADD', KEYS[1], n, string.rep('x', 1000) .. n) end";
+    let fill = "for n = 1, 4500 do redis.call('ZADD', KEYS[1], n, string.rep('x', 1000) .. n) end";
     cluster.connect().call_until_success(["EVAL", fill, "1", "{t}zset"]);
     restart_node(&mut cluster, "1MB");
-    // The writes of ioredis are refused in the first second after a restart.
-    let mut client = Client::connect_to_first(&cluster).set_library("ioredis", "1");
-    client.wait_for_reply("SET {t}probe 1", "+OK");
     let clients = ["ioredis", "redis-rs"].map(|library| {
         let mut client = Client::connect_to_first(&cluster).set_library(library, "1");
+        // Their writes are refused in the first 1.5 s after a restart.
+        client.wait_for_reply("SET {t}probe 1", "+OK");
         client.send(&format!("INCR {{t}}{library}\nZCOUNT {{t}}zset 1 5\nINCR {{t}}{library}"));
         client
     });
