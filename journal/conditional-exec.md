@@ -18,5 +18,5 @@ Giving EXEC itself a slot was rejected on reading: the session treats a command 
 | ioredis 5 and 6 pipeline, `call("multi")` | Not executed |
 | redis-py pipeline of the node's client; node-redis `execAsPipeline` | Not executed |
 
-The server could protect the first three by queueing a command of a moved slot, and refusing only EXEC. It cannot know at that point that EXEC will have conditions, and many libraries
-fail on a MOVED for an ordinary EXEC. So `docs/clients.md` lists the safe forms.
+The server now protects the first three by queueing a command of a moved slot, and refusing only EXEC (`real-client-checker.md`). It cannot know at that point that EXEC will have conditions, and many libraries
+fail on a MOVED for an ordinary EXEC, so only the libraries that were run with one get that. So `docs/clients.md` lists the safe forms.

@@ -46,6 +46,8 @@ BullMQ loses most. It retries only connection errors, and its scripts were alrea
 
 ## Not covered, and not tried
 
+`real-client-checker.md` has later work on the first three, and on BullMQ.
+
 - **A silent owner.** ioredis destroys the connection 2 s after it has dropped the node from its map (`disconnectTimeout`), and repeats its writes then. A window of about 4 s should cover that, but only
   if the new owner can tell a silent node from a crashed one, for example by connecting to its client port. Otherwise every crash would cost 4 s. redis-py repeats after its 5 s timeout.
 - **A connection that is opened later** cannot be told from that of a new client.

@@ -8,6 +8,7 @@ mod default_settings;
 mod examples;
 mod failover;
 mod game;
+mod ordered_writes;
 mod pipelines;
 mod scan;
 mod tools;

@@ -1,0 +1,42 @@
+//! The violations that the known issues list by name. Any other fails the test.
+
+use tercet_testkit::KnownLimits;
+
+use super::history::Violation::{self, *};
+use super::load::EventKind::{self, *};
+use super::load::{Case, Usage};
+use super::worker::Workload::*;
+
+/// The limits for the number of writes of one case after one event.
+pub fn find_limits(
+    case: &Case,
+    violation: Violation,
+    event: EventKind,
+) -> Option<KnownLimits<usize>> {
+    let is_any = |prefixes: &[&str]| prefixes.iter().any(|prefix| case.library.starts_with(prefix));
+    // A pause ends with redirects, and with a planned move back to the node.
+    let is_move = matches!(event, PlannedMove | Pause);
+    let is_known = match (violation, case.workload) {
+        // The client's map changes while an earlier write is still on its way through the former owner.
+        (Reordered, ConcurrentCommands) => is_move || (event == Crash && is_any(&["node-redis"])),
+        // Another thread changes the map while the pipeline is routed.
+        (Reordered, _) if case.library == "redis-py" => is_move && case.usage == Usage::Shared,
+        // The client's new connections look like those of a new client.
+        (Reordered, _) => {
+            event == StorageOutage && case.usage == Usage::Idle && is_any(&["ioredis"])
+        }
+        // The transaction takes another connection than its WATCH.
+        (Unguarded, Watch) => is_move && is_any(&["ioredis", "glide", "redis-rs"]),
+        // That WATCH stays, and aborts the retry of a later transaction that has executed.
+        (AppliedAfterAbort, Watch) => {
+            matches!(event, Crash | Pause) && is_any(&["ioredis", "glide", "redis-rs"])
+        }
+        // The retry follows the client's timeout, when writes have long resumed.
+        (Repeated, _) | (AppliedAfterAbort, ConditionalExec) => {
+            event == Pause && is_any(&["redis-py", "redis-rs", "go-redis"])
+        }
+        _ => false,
+    };
+    // One pipeline's length. A client whose retries are all executed reorders dozens of writes.
+    is_known.then_some(KnownLimits { target: 0, hard_limit: 5 })
+}
