@@ -14,7 +14,7 @@ use tercet_testkit::SlotOwner;
 use super::connection::{Connection, Input, ReplyGroup, State};
 use super::recorder::{Interval, Recorder};
 use super::router::{Request, Router};
-use super::{CONTROL_TIMEOUT, LoadConfig, Shared, WaitAof, get_slot_tag};
+use super::{CONTROL_TIMEOUT, LoadConfig, Shared, WaitAof};
 use crate::poller::{Poller, Readiness};
 use crate::statistics::WRONG_ANSWER;
 use crate::workload::{Replies, Round, Routing, Workload};
@@ -302,7 +302,7 @@ impl<'a, W: Workload> Worker<'a, W> {
             let reply_count = match &request.operation {
                 Some(operation) => self.workload.encode(operation, round, &mut connection.output),
                 None => {
-                    encode_request(&mut connection.output, &["EXISTS", get_slot_tag(slot)]);
+                    self.workload.encode_probe(slot, &mut connection.output);
                     1
                 }
             };

@@ -13,13 +13,13 @@ use anyhow::Context;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand_distr::Zipf;
-use tercet_resp::{Frame, parse_frame, parse_integer};
+use tercet_resp::{Frame, encode_request, parse_frame, parse_integer};
 
 use self::game::Game;
 use self::game_data::GameData;
 use self::population::{Population, PopulationConfig};
 use self::template::Templates;
-use crate::generator::{Endpoint, LoadConfig, Run};
+use crate::generator::{Endpoint, LoadConfig, Run, get_slot_tag};
 use crate::report::Report;
 
 /// The position of a round trip within its operation.
@@ -60,6 +60,11 @@ pub trait Workload: Sync {
 
     /// Appends the commands of one round trip to `output` and returns their count.
     fn encode(&self, operation: &Self::Operation, round: Round, output: &mut Vec<u8>) -> usize;
+
+    /// Appends one read that shows whether `slot` answers again.
+    fn encode_probe(&self, slot: u16, output: &mut Vec<u8>) {
+        encode_request(output, &["EXISTS", get_slot_tag(slot)]);
+    }
 
     /// Returns `None` if `replies`, which contain no top-level error, are a wrong answer.
     fn check(

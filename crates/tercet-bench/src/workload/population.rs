@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use bytesize::ByteSize;
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use tercet_resp::encode_request;
+use tercet_resp::{SLOT_COUNT, encode_request};
 
 use super::game::{self, Game};
 use super::game_data::{GameData, format_member, get_player_slot};
@@ -259,13 +259,17 @@ pub(super) struct Population {
     login_count: AtomicU64,
     /// Counts the sessions that have ended, plus the number of online players.
     logout_count: AtomicU64,
+    /// By slot, one more than the number of its last player, or 0.
+    last_players: Vec<AtomicU64>,
 }
 
 impl Population {
     pub fn new(config: &WorkloadConfig, endpoint: &Endpoint) -> anyhow::Result<Self> {
         let (game, sessions) = (Game::new(config, endpoint)?, Sessions::new(config));
         let [login_count, logout_count] = [sessions.count_started(); 2].map(AtomicU64::new);
-        Ok(Self { game, data: PopulationData::new(config), sessions, login_count, logout_count })
+        let last_players = (0..SLOT_COUNT).map(|_| AtomicU64::new(0)).collect();
+        let data = PopulationData::new(config);
+        Ok(Self { game, data, sessions, login_count, logout_count, last_players })
     }
 
     pub fn preload(
@@ -330,6 +334,8 @@ impl Workload for Population {
         }
         let age = rng.random_range(1..=sessions.online_count);
         let player = sessions.get_player(login_count.load(Relaxed) - age);
+        self.last_players[usize::from(get_player_slot(player))]
+            .store(u64::from(player) + 1, Relaxed);
         let kind = match rng.random_range(0..100) {
             ..60 => {
                 let (operation, routing) = self.game.generate_for_player(player, rng);
@@ -357,6 +363,15 @@ impl Workload for Population {
             }
         }
         1
+    }
+
+    /// Reads a key that is in use. A probe of an absent key would need the disk, and the number of
+    /// slots is not scaled down with the disk's limit.
+    fn encode_probe(&self, slot: u16, output: &mut Vec<u8>) {
+        match self.last_players[usize::from(slot)].load(Relaxed).checked_sub(1) {
+            Some(player) => self.data.encode_read(player as u32, KeyKind::Friends, 0, output),
+            None => self.game.encode_probe(slot, output),
+        }
     }
 
     fn check(&self, operation: &mut Operation, round: Round, replies: &mut Replies) -> Option<()> {
