@@ -233,6 +233,10 @@ impl Experiment {
             self.workload.start_sessions(&testbed.get_endpoint(), &self.load)?;
             let successor_wait =
                 self.wait_for_successors.then(|| testbed.wait_for_successors()).transpose()?;
+            if self.limits.memory_percent.is_some() {
+                // Without requests, the successors' keys have displaced keys that are in use.
+                self.workload.start_sessions(&testbed.get_endpoint(), &self.load)?;
+            }
             let _limited_processes =
                 self.get_read_limit().map(|limit| testbed.limit_reads(limit)).transpose()?;
             let (mut report, schedule) = match (&tail, self.random_pauses) {

@@ -23,12 +23,14 @@ const LOADING_SHARE: f64 = 0.5;
 /// For how long the rate holds, by the number of times that the same limit was found before. The
 /// first time may have been a passing fault.
 const HOLD_DURATIONS: [Duration; 3] =
-    [Duration::from_secs(2), Duration::from_mins(2), Duration::from_mins(10)];
+    [Duration::from_secs(5), Duration::from_mins(2), Duration::from_mins(10)];
 /// Two limits are the same if they differ by less than this factor.
 const MAX_LIMIT_RATIO: f64 = 2.0;
+/// For up to this long after the rate is set, loading pauses until the queued reads have ended.
+const MAX_DRAIN_DURATION: Duration = Duration::from_secs(2);
 /// If the disk stays saturated for this long although loading has slowed, the rate is suspended.
 const FUTILE_DURATION: Duration = Duration::from_millis(1500);
-const SUSPENSION_DURATION: Duration = Duration::from_secs(10);
+const SUSPENSION_DURATION: Duration = Duration::from_secs(30);
 
 /// Stalls that follow each other.
 #[derive(Clone, Copy)]
@@ -52,6 +54,7 @@ pub struct ReadLimit {
     estimate: Option<Estimate>,
     /// Of the rate of loading, which is not set after this time.
     hold_end_time: Time,
+    drain_end_time: Time,
     suspension_end_time: Time,
     clock: RateClock,
 }
@@ -61,6 +64,10 @@ impl ReadLimit {
     pub fn record_read(&mut self, byte_count: usize, latency: Duration, now: Time) {
         self.total_cost += byte_count.max(MIN_READ_COST) as u64;
         if latency < MIN_STALL || now < self.suspension_end_time {
+            return;
+        }
+        if now < self.drain_end_time {
+            self.clock = RateClock(now + SATURATION_DURATION);
             return;
         }
         let episode = self.episode.filter(|old| now <= old.end_time + latency + MAX_STALL_GAP);
@@ -87,6 +94,7 @@ impl ReadLimit {
         tracing::debug!(limit, repetition_count, "the disk limits its reads");
         self.estimate = Some(Estimate { limit, repetition_count });
         self.hold_end_time = now + HOLD_DURATIONS[repetition_count];
+        (self.drain_end_time, self.episode) = (now + MAX_DRAIN_DURATION, None);
         self.clock = RateClock(now + SATURATION_DURATION);
     }
 
