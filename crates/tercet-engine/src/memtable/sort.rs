@@ -250,7 +250,10 @@ fn reduce_group(
             return Ok(());
         }
     }
-    let skips_reducer = is_large_and_compact(group.iter().filter(is_live));
+    // Without their replacement, the reducer would copy the deltas of a stream twice, and change none.
+    let skips_reducer =
+        group.iter().filter(is_live).all(|entry| entry.decode().opcode == Opcode::UpdateStream)
+            || is_large_and_compact(group.iter().filter(is_live));
     for entry in iterate_entries(group).filter(is_live) {
         if !check_interval.count_step() {
             return Ok(());
