@@ -21,4 +21,12 @@ peer's, and as much again in its read threads, probably for folding the old stre
 
 **Lists.** That digest built a second copy of a list, on both nodes. It now hashes pushes as they pass (`list_is_hashed_without_keeping_its_elements`). For a list of 200 MB they grew by 225 MiB instead of 417, since each still folds it once.
 
+**Fourth attempt.** With 3M entries of 165 MB, the page faults of a node that grew by 646 MB were the record (161 MB), folding the old stream for its
+successor (170 MB), a second copy of the record from a peer (200 MB), and sorting and copying the unflushed deltas (110 MB). XLEN's fetch folds nothing: `report_large_key` answers it from an estimate.
+Deltas of a stream without their replacement now bypass the reducer. In three alternating runs, the worst node's peak while the stream was written fell from 557-591 MB to 365-382 MB.
+Its peak after the takeover did not: 569-812 MB before, and 520-891 MB after.
+
+Folding a stream in parts needs to know the later deltas first. The digest requires that removals are folded, and a name is read from the first effect, which must therefore have
+the last deadline. The directory counts a large part's removals but not its deadline updates, so that takes a second pass over the later parts, or a new field.
+
 **Test.** `takeover_after_a_large_record_needs_few_copies_of_it_in_storage`, which is expected to fail.
