@@ -1,8 +1,10 @@
 //! The named positions of the log's readers, in the replicated map.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tercet_wire::ClusterVersion;
 
 use crate::{CLUSTER_KEY_PREFIX, Topology};
@@ -15,12 +17,14 @@ const KEY_INFIX: &str = "reader/";
 
 /// A reader's last report. It names no LSN: each storage node notes where its own WAL ended when it saw
 /// each advance, which needs no clock and keeps the value small.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReaderPosition {
     /// A reader adds 1 once it has consumed every write that was acknowledged before its previous advance.
     pub advance_count: u64,
     /// By the cluster's clock. It serves only to remove the entries of readers that never returned.
     pub report_time_ms: u64,
+    /// That of the last report that advanced, or else of the first. It is only shown to operators.
+    pub advance_time_ms: u64,
 }
 
 impl ReaderPosition {
@@ -37,14 +41,23 @@ impl ReaderPosition {
         let entries = topology.metadata.range(prefix.clone()..);
         entries.take_while(move |(key, _)| key.starts_with(&prefix)).filter_map(|(key, entry)| {
             let words = entry.value.as_chunks().0.first_chunk()?;
-            let [advance_count, report_time_ms] = words.map(u64::from_le_bytes);
-            Some((key, entry.revision, Self { advance_count, report_time_ms }))
+            let [advance_count, report_time_ms, advance_time_ms] = words.map(u64::from_le_bytes);
+            Some((key, entry.revision, Self { advance_count, report_time_ms, advance_time_ms }))
         })
     }
 
-    /// Two little-endian words. A decoder ignores further bytes.
+    pub fn list_by_name(topology: &Topology) -> BTreeMap<String, Self> {
+        let prefix_length = Self::format_key("").len();
+        let entries = Self::iter_entries(topology);
+        entries.map(|(key, _, position)| (key[prefix_length..].to_owned(), position)).collect()
+    }
+
+    /// Three little-endian words. A decoder ignores further bytes.
     pub fn encode(self) -> Bytes {
-        [self.advance_count, self.report_time_ms].map(u64::to_le_bytes).concat().into()
+        [self.advance_count, self.report_time_ms, self.advance_time_ms]
+            .map(u64::to_le_bytes)
+            .concat()
+            .into()
     }
 
     pub fn has_expired(self, now_ms: u64) -> bool {

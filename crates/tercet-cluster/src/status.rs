@@ -2,13 +2,16 @@
 //!
 //! Fields with a default are absent from the JSON of earlier releases, which the tools also read.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tercet_log::{Epoch, NodeId, Slot};
 use tercet_wire::{ClusterVersion, decode_message};
 
-use crate::{CertificateKind, CertificateStatus, KeyLoad, ReplicaSet, SlotLoad, Topology};
+use crate::{
+    CertificateKind, CertificateStatus, KeyLoad, ReaderPosition, ReplicaSet, SlotLoad, Topology,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -54,9 +57,19 @@ pub struct ClusterStatus {
     /// Set while a node supports a version above `cluster_version`.
     #[serde(default)]
     pub upgrade: Option<UpgradeStatus>,
+    /// The named positions in the log, including expired ones that no reader has removed yet.
+    #[serde(default)]
+    pub readers: BTreeMap<String, ReaderPosition>,
 }
 
 impl ClusterStatus {
+    /// The name and the `advance_time_ms` of each reader whose position has not expired.
+    pub fn iter_readers(&self, now_ms: u64) -> impl Iterator<Item = (&String, u64)> {
+        let readers =
+            self.readers.iter().filter(move |(_, position)| !position.has_expired(now_ms));
+        readers.map(|(name, position)| (name, position.advance_time_ms))
+    }
+
     /// Each certificate of a node that is in use, with the node's address.
     pub fn iter_certificates(&self) -> impl Iterator<Item = (&String, &CertificateStatus)> {
         let controllers = self.controllers.iter().map(|node| (&node.address, &node.certificates));

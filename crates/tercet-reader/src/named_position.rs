@@ -118,9 +118,12 @@ impl Reporter {
             }
         }
         let (revision, previous) = (own.map(|own| own.0), own.map(|own| own.1).unwrap_or_default());
+        let report_time_ms = report_time_ms.unwrap_or(previous.report_time_ms);
+        let is_stalled = !advances && own.is_some();
         let position = ReaderPosition {
             advance_count: previous.advance_count + u64::from(advances),
-            report_time_ms: report_time_ms.unwrap_or(previous.report_time_ms),
+            report_time_ms,
+            advance_time_ms: if is_stalled { previous.advance_time_ms } else { report_time_ms },
         };
         Ok(controller.swap_metadata(self.key.clone(), revision, Some(position.encode())).await?)
     }

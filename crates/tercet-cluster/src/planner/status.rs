@@ -29,6 +29,7 @@ impl Planner {
             topology_version: topology.version,
             are_moves_frozen: topology.are_moves_frozen,
             backup: crate::status::BackupStatus::read(topology),
+            readers: crate::ReaderPosition::list_by_name(topology),
             leader_address,
             controllers,
             ..Default::default()

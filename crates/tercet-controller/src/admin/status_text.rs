@@ -5,6 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use bytesize::ByteSize;
 use tercet_cluster::{CertificateKind, ClusterStatus};
 use tercet_log::SLOT_COUNT;
+use tercet_net::clock::read_wall_clock_ms;
 
 pub fn format_status(status: &ClusterStatus) -> String {
     let summary = format!(
@@ -45,6 +46,9 @@ pub fn format_status(status: &ClusterStatus) -> String {
             node.lagging_slot_count.to_string(),
             format_usage(node.disk_used_bytes, node.disk_total_bytes),
         ]
+    });
+    let readers = (status.iter_readers(read_wall_clock_ms())).map(|(name, advance_time_ms)| {
+        [name.clone(), format!("{} ago", format_age(advance_time_ms))]
     });
     let hot_slots = status.hot_slots.iter().map(|load| {
         [
@@ -97,6 +101,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
             ["STORAGE NODE", "ZONE", "STATE", "ID", "SLOTS", "LAGGING", "DISK"],
             storage_nodes,
         ),
+        format_table(["LOG READER", "LAST ADVANCE"], readers),
         format_table(["HOT SLOT", "OPS/S", "MEMORY"], hot_slots),
         format_keys("HOT KEY", &status.hot_keys),
         format_keys("LARGE KEY", &status.large_keys),
@@ -104,9 +109,13 @@ pub fn format_status(status: &ClusterStatus) -> String {
     Vec::from_iter(sections.into_iter().flatten()).join("\n\n")
 }
 
+fn format_age(time_ms: u64) -> humantime::FormattedDuration {
+    let age_ms = read_wall_clock_ms().saturating_sub(time_ms);
+    humantime::format_duration(Duration::from_secs(age_ms / 1000))
+}
+
 fn describe_backup(backup: tercet_cluster::status::BackupStatus) -> String {
-    let age_ms = tercet_net::clock::read_wall_clock_ms().saturating_sub(backup.restorable_time_ms);
-    let age = humantime::format_duration(Duration::from_secs(age_ms / 1000));
+    let age = format_age(backup.restorable_time_ms);
     let kind = if backup.is_continuous { "continuous" } else { "last" };
     format!("The {kind} backup has all writes until {age} ago.")
 }

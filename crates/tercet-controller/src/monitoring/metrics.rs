@@ -58,6 +58,8 @@ impl Collector for ControllerCollector {
 
 fn encode_status(status: &ClusterStatus, encoder: &mut DescriptorEncoder) -> fmt::Result {
     let backup = status.backup.unwrap_or_default();
+    let readers = status.iter_readers(tercet_net::clock::read_wall_clock_ms());
+    let advance_times_ms = Vec::from_iter(readers.map(|(_, time_ms)| time_ms));
     for (name, help, value) in [
         (
             "backup_restorable_timestamp_seconds",
@@ -71,6 +73,12 @@ fn encode_status(status: &ClusterStatus, encoder: &mut DescriptorEncoder) -> fmt
         ),
         ("backup_stored_bytes", "Size of the current backup", backup.stored_bytes),
         ("backup_gaps", "Gaps in the archived log", backup.gap_count),
+        ("log_readers", "Named positions that retain the log", advance_times_ms.len() as u64),
+        (
+            "log_reader_advance_timestamp_seconds",
+            "Oldest time of a named position's last advance; 0 without one",
+            advance_times_ms.iter().min().map_or(0, |time_ms| time_ms / 1000),
+        ),
         ("cluster_version", "Raised by tercet finalize-upgrade", status.cluster_version.0.into()),
         (
             "upgrade_pending",

@@ -72,7 +72,7 @@ mod tests {
                 (ReaderPosition::format_key(name), Time(0) + Duration::from_hours(hours));
             match advance_count {
                 Some(advance_count) => {
-                    let value = ReaderPosition { advance_count, report_time_ms: 0 }.encode();
+                    let value = ReaderPosition { advance_count, ..Default::default() }.encode();
                     topology.metadata.insert(key, MetadataEntry { revision: hours, value }.into())
                 }
                 None => topology.metadata.remove(&key),

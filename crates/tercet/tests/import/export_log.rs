@@ -13,6 +13,17 @@ fn write_keys(client: &mut ClusterClient) {
     });
 }
 
+#[track_caller]
+fn wait_for_reader_count(cluster: &Cluster, count: usize) {
+    wait_until("the status and the metrics show the readers", DEFAULT_TIMEOUT, || {
+        let metrics =
+            String::from_iter(cluster.nodes().iter().map(|node| node.fetch_path("/metrics")));
+        cluster.run_command(&["status"]).matches("\nexport-127.0.0.1:").count() == count
+            && metrics.contains(&format!("tercet_controller_log_readers {count}\n"))
+            && metrics.contains("log_reader_advance_timestamp_seconds 0\n") == (count == 0)
+    });
+}
+
 #[test]
 fn storage_retains_the_log_of_a_killed_exporter_until_its_cut_over() {
     let mut cluster =
@@ -20,6 +31,7 @@ fn storage_retains_the_log_of_a_killed_exporter_until_its_cut_over() {
     let (mut client, (server, mut target)) =
         (cluster.connect(), start_source("valkey-server", &[]));
     start_export(&mut cluster, &server).send_signal(Signal::KILL);
+    wait_for_reader_count(&cluster, 1);
     write_keys(&mut client);
     // Without a reader, the nodes keep about 16 MiB.
     for index in 0..64 {
@@ -37,6 +49,7 @@ fn storage_retains_the_log_of_a_killed_exporter_until_its_cut_over() {
     let output = exporter.cut_over();
     assert!(output.contains("after 0 keys"), "{output}");
     assert_no_difference(&cluster, &server.address());
+    wait_for_reader_count(&cluster, 0);
     fill_log(&cluster);
 }
 
