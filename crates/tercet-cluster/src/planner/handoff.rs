@@ -206,9 +206,12 @@ fn return_slots(
             return None;
         }
         let is_required = loads.is_overloaded(owner) || degradation.is_exempt(target, now);
+        // In a large scale-out every owner seems overloaded, since it has the new nodes' groups.
         // Without lists of hot keys, a scale-out would wait for all of the data.
-        let is_urgent =
-            is_required || balancing.is_joining(target) && !topology.has_hot_key_lists();
+        let is_urgent = match balancing.is_joining(target) {
+            true => !topology.has_hot_key_lists() || topology.are_moves_frozen,
+            false => is_required,
+        };
         (is_required || (has_clients && !topology.are_moves_frozen)).then_some((target, is_urgent))
     });
     for (range, (target, is_urgent)) in returns {

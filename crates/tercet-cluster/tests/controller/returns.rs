@@ -214,9 +214,14 @@ fn with_lists_of_hot_keys_a_scale_out_and_a_drain_of_a_loading_node_wait_for_the
         cluster.get_node_mut(node).loading_slot_count = 1;
         match is_drain {
             true => _ = cluster.set_draining(node, true).unwrap(),
-            false => _ = cluster.add_compute_node("a"),
+            // Each owner then holds several groups of other nodes, as an overloaded one does.
+            false => {
+                (0..6).for_each(|index| _ = cluster.add_compute_node(["a", "b", "c"][index % 3]))
+            }
         }
+        let slot_count = cluster.count_slots(node);
         cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.count_slots(node), slot_count);
         let topology = cluster.get_topology();
         let handoffs =
             topology.slots.ranges().iter().filter_map(|(_, placement)| placement.handoff);
