@@ -28,14 +28,17 @@ const LIBRARY_NAMES: [&str; 17] = [
     "valkey-py",
 ];
 
-/// Each line below `path` that is not a comment, with its file.
+/// Each line below `path` that is not a comment or in a unit test, with its file.
 fn read_code(path: &Path) -> Vec<(PathBuf, String)> {
     if path.is_dir() {
         let entries = fs::read_dir(path).unwrap();
         return entries.flat_map(|entry| read_code(&entry.unwrap().path())).collect();
     }
     let source = fs::read_to_string(path).unwrap();
-    let code = source.lines().filter(|line| !line.trim_start().starts_with("//"));
+    let code = source
+        .lines()
+        .take_while(|line| *line != "mod tests {")
+        .filter(|line| !line.trim_start().starts_with("//"));
     code.map(|line| (path.to_owned(), line.to_owned())).collect()
 }
 

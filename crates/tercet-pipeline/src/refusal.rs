@@ -141,6 +141,23 @@ impl PipelineState {
         (!must_close).then(|| profile.choose_error(cause, context))
     }
 
+    /// Call before [`Self::choose_reply`] for a write. If it may have waited in this node during a pause
+    /// and a takeover, its retry could follow the client's later writes. Returns the error for that case.
+    pub fn find_overtaken_write_error(
+        &self,
+        host: &impl Host,
+        cause: &CommandError,
+        now: Time,
+    ) -> Option<CommandError> {
+        let message = "The command was not executed, because it may have waited in this node while \
+            its slot was taken over";
+        let may_be_overtaken = cause.is_retryable()
+            && host.get_profile().leaves_silent_node
+            && self.route.backlog.may_predate_loss(host.get_last_loss_time())
+            && !host.are_requests_recent(now);
+        may_be_overtaken.then(|| message.into())
+    }
+
     /// Whether the client may still be writing a pipeline, which it would repeat after a reset.
     pub fn must_avoid_reset(&self) -> bool {
         self.executed_writes.has_closed_connection()

@@ -81,7 +81,14 @@ impl SessionState {
     ) -> Option<CommandError> {
         let is_transaction =
             self.transaction.is_some() || self.client.find_last_command().is_some_and(is_exec);
+        let may_write = |spec| is_exec(spec) || Access::from_command(spec) != Access::Read;
+        let is_write = self.client.find_last_command().is_some_and(may_write);
         let (pipeline, host) = self.borrow_pipeline();
+        if is_write
+            && let Some(error) = pipeline.find_overtaken_write_error(&host, cause, read_time())
+        {
+            return Some(error);
+        }
         let reply = pipeline.choose_reply(&host, cause, is_transaction, is_last_reply, read_time());
         if reply.is_none() {
             self.client.request_close();

@@ -82,6 +82,7 @@ const CONFORMING: ClientProfile = ClientProfile {
     repeats_pipeline_after_first_error: false,
     repeats_writes_after_cluster_down: false,
     reconnects_between_calls: false,
+    leaves_silent_node: false,
     scatters_retries: false,
     stays_after_cluster_down: false,
     asks_same_node_for_map: false,
@@ -165,6 +166,7 @@ const IOREDIS: ClientProfile = ClientProfile {
     forwarding: Some(Policy::MultiSlotPipelines),
     self_redirect_retry: SelfRedirectRetry::OnNewConnection,
     unconfirmed_error: UnconfirmedError::Never,
+    leaves_silent_node: true,
     scatters_retries: true,
     half_closes_on_slot_loss: true,
     routes_watch_separately: true,
@@ -217,6 +219,7 @@ const NODE_REDIS_WITH_PUSHES: ClientProfile = ClientProfile {
     forwarding: Some(Policy::UntilNotified),
     // SMIGRATED moves them. `sunsubscribe` makes it destroy the commands in flight to a drained node.
     move_policy: MovePolicy::Keep,
+    leaves_silent_node: true,
     ..NODE_REDIS
 };
 
@@ -250,8 +253,11 @@ const REDIS_RS: ClientProfile = ClientProfile {
     ..CONFORMING
 };
 
-const STACK_EXCHANGE: ClientProfile =
-    ClientProfile { forwarding: Some(Policy::Transactions), ..CONFORMING };
+const STACK_EXCHANGE: ClientProfile = ClientProfile {
+    forwarding: Some(Policy::Transactions),
+    leaves_silent_node: true,
+    ..CONFORMING
+};
 
 const VALKEY_PY: ClientProfile = ClientProfile {
     // Its backoff, and its pause between two reloads of the map, reach 1 s each.

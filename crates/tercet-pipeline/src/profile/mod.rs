@@ -103,6 +103,9 @@ pub struct ClientProfile {
     /// If its connection closes, it repeats a command or pipeline of which it has read no reply, and
     /// fails any other.
     pub reconnects_between_calls: bool,
+    /// It learns of a takeover from other nodes while the former owner has its unanswered requests, and
+    /// its callers can then write to the new owner.
+    pub leaves_silent_node: bool,
     /// After TRYAGAIN, or a MOVED that names a failed node, it sends each request to a random node.
     pub scatters_retries: bool,
     /// After CLUSTERDOWN it asks no other node for the map, and would stay in a partitioned zone.

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_for_value};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_for_value, wait_until};
 
 use crate::support::{Client, drain_owner, start_single_node};
 use crate::uncommitted_writes::{pause_all_threads, resume_storage};
@@ -150,4 +150,31 @@ fn write_behind_a_self_redirected_read_of_lettuce_6_is_redirected_with_it() {
     });
     assert_eq!(replies[1], replies[0]);
     client.assert_replies("STRLEN {b}other\nINCR {b}other", "0 | 1");
+}
+
+/// These libraries learn of the takeover from the other nodes, and go on writing to the new owner.
+#[test]
+fn write_that_waited_in_a_paused_owner_is_not_retryable_for_a_notified_library() {
+    let cluster = Cluster::start();
+    let (index, mut other_client) =
+        (cluster.find_owner("a"), Client::connect_to_owner(&cluster, "b"));
+    let mut clients = [("ioredis", "6.2.0"), ("SE.Redis", "2.8.58")]
+        .map(|(name, version)| Client::connect_to_owner(&cluster, "a").set_library(name, version));
+    pause_all_threads(&cluster, index);
+    clients.iter_mut().for_each(|client| client.send("SET a old"));
+    let address = &cluster.node(index).address;
+    wait_until("the slot has a new owner", DEFAULT_TIMEOUT, || {
+        other_client.call("EXISTS a").as_error().is_none_or(|error| !error.ends_with(address))
+    });
+    // The node distrusts its requests for as long again as the pause has lasted.
+    std::thread::sleep(Duration::from_secs(1));
+    cluster.resume(index);
+    for mut client in clients {
+        let reply = format!("{:?}", client.receive());
+        // The write can also execute before the node finds that its lease has ended.
+        assert!(
+            reply.starts_with("-ERR The command") || reply.starts_with("-UNKNOWNOUTCOME"),
+            "{reply}"
+        );
+    }
 }
