@@ -20,7 +20,15 @@ outcomes were recovered from reply text, and none of it ran without a cluster. A
 The reverts of a refusal remain, behind `try_reroute` and `cancel_refusal`. Recording a refusal only with the final reply would remove them, but a watched EXEC is refused with a null,
 and a command can be refused on a slot that it has not declared.
 
+## Cost
 
+Instructions for each command in `Session::advance`, by Callgrind: release build, one loop, `valkey-benchmark -n 32000 -r 5000 -c 1 -P 32 -d 100`, three runs each.
+The controllers were paused, because they depose a node that Valgrind slows down.
+
+| | Before | After |
+|---|---|---|
+| GET | 3,396 to 3,419 | 3,400 to 3,441 |
+| SET | 6,474 to 6,566 | 6,434 to 6,515 |
 
 ## What the seeded test found
 
@@ -33,3 +41,5 @@ Twelve of fourteen model clients passed 10,000 seeds each at once.
 - Leaving out the wait for pending replies before forwarding caused no violation in 2,000 seeds, presumably because a handoff awaits them too, and a takeover stops forwarding.
   It stays, since the model has no scripts, whose messages also depend on it.
 - Leaving out the late refusals caused none either, until the model let a deposed owner claim its slots again. So a safeguard that the test does not need is not thereby redundant.
+- Of nine changes made by hand to the state machine itself, the seeded test caught three. Unit tests were added for two more: the timeouts, and the renewal of a refusal of all slots.
+  It misses the scope of a running write, the withheld last byte, the suspension of forwarding after a redirect, and the forwarding of the rest of a pipeline.
