@@ -86,14 +86,15 @@ advance_restart() {
   local workloads pods name uid role count hash owner is_ready start_time deletion_time check
   local missing_count=0 unready_pods=() outdated_unready_pod=
   local -A hashes=() outdated_pods=()
+  # The pods are listed first. Otherwise one from a later upgrade would look outdated.
+  pods=$(list_objects pods ':metadata.name,:metadata.uid,:metadata.labels.role,:metadata.ownerReferences[0].name,:metadata.annotations.tercet/spec-hash,:status.conditions[?(@.type=="Ready")].status,:status.containerStatuses[0].state.running.startedAt,:metadata.deletionTimestamp' \
+    --field-selector status.phase!=Failed,status.phase!=Succeeded)
   workloads=$(list_objects statefulsets,replicasets \
     ':metadata.name,:spec.replicas,:spec.template.metadata.annotations.tercet/spec-hash')
   while read -r name count hash; do
     hashes[$name]=$hash
     missing_count=$((missing_count + count))
   done <<<"$workloads"
-  pods=$(list_objects pods ':metadata.name,:metadata.uid,:metadata.labels.role,:metadata.ownerReferences[0].name,:metadata.annotations.tercet/spec-hash,:status.conditions[?(@.type=="Ready")].status,:status.containerStatuses[0].state.running.startedAt,:metadata.deletionTimestamp' \
-    --field-selector status.phase!=Failed,status.phase!=Succeeded)
   while read -r name uid role owner hash is_ready start_time deletion_time; do
     if [[ -z $name || -z ${hashes[$owner]:-} ]]; then continue; fi
     if [[ $deletion_time != "<none>" ]]; then
