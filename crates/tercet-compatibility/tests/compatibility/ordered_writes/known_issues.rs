@@ -29,7 +29,7 @@ pub fn find_limits(
         (Unguarded, Watch) => is_move && is_any(&["ioredis", "glide", "redis-rs"]),
         // That WATCH stays, and aborts the retry of a later transaction that has executed.
         (AppliedAfterAbort, Watch) => {
-            matches!(event, Crash | Pause) && is_any(&["ioredis", "glide", "redis-rs"])
+            (is_move || event == Crash) && is_any(&["ioredis", "glide", "redis-rs"])
         }
         // The retry follows the client's timeout, when writes have long resumed.
         (Repeated, _) | (AppliedAfterAbort, ConditionalExec) => {

@@ -148,7 +148,7 @@ impl Load {
         load
     }
 
-    /// Call before the event.
+    /// Later replies are attributed to this event.
     pub fn record_event(&mut self, kind: EventKind) {
         self.events.push((Instant::now(), kind));
     }

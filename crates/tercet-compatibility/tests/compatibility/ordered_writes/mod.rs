@@ -95,8 +95,9 @@ fn repeat_fault(mut inject_fault: impl FnMut(&mut Cluster, &mut Load, NodeIndex)
 #[test]
 fn writes_keep_their_order_through_crashes() {
     repeat_fault(|cluster, load, owner| {
-        load.record_event(EventKind::Crash);
         kill_during_commit(cluster, owner);
+        // Earlier replies belong to the previous move. No retry succeeds before the takeover.
+        load.record_event(EventKind::Crash);
         wait_for_move(cluster, load, owner);
         load.record_event(EventKind::PlannedMove);
         cluster.restart(owner);

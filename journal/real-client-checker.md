@@ -1,0 +1,54 @@
+# Real libraries, checked from the stored data
+
+## Problem
+
+Each earlier test ran one library through one fault. Nothing showed which combinations of library, interface and fault give wrong answers, so the retry window covered only the libraries that someone had suspected.
+
+## Design
+
+`ordered_writes` in `tercet-compatibility` generates the workloads and checks them, once. A driver for each library only translates JSON requests into its calls. Each write appends a unique ID to a list, and its reply is the list's length.
+Each library has 11 to 15 callers: single commands, unawaited commands, pipelines of one to three slots, transactions, WATCH and conditional EXEC, on dedicated, shared and idle clients. A crash comes while writes are in the replicas' sockets.
+
+## Counts
+
+Model-run, one run for each cell, with three compute nodes on a machine with a load average of 30 to 150 on 32 cores. Figures are writes, on a development build of cluster version 6; those in parentheses are for 40fbccf1, which has no conditional EXEC.
+"Reordered" counts the acknowledged writes that are stored ahead of their caller's previous one. go-redis 9.24.1 ran through a driver that is not in the repository. No run lost a write, tore a transaction or contradicted a reply.
+
+| Library | 20 crashes | 20 planned moves | 20 evictions | 8 pauses of 5 s | 8 storage outages |
+|---|---|---|---|---|---|
+| ioredis-5 | 0 (1,497 reordered, 952 repeated) | 0 (2 reordered) | 0 (0) | 2 reordered (2,742 reordered, 1 repeated) | 0 (5,476 reordered) |
+| ioredis-6 | 0 (1,456 reordered, 897 repeated, 2 unguarded) | 4 reordered (5 reordered) | 0 (0) | 2 reordered (2,169 reordered, 1 unguarded) | 0 (5,128 reordered) |
+| glide | 0 (44 reordered) | 0 (0) | 0 (0) | 0 (0) | 0 (0) |
+| node-redis | 3 reordered (3 reordered) | 0 (6 reordered) | 0 (0) | 11 reordered (8 reordered) | 0 (0) |
+| redis-py | 0 (405 repeated) | 0 (0) | 0 (0) | 22 repeated (11 repeated) | 0 (0) |
+| redis-py-asyncio | 0 (115 repeated) | 0 (0) | 0 (0) | 7 repeated (9 repeated) | 0 (0) |
+| redis-rs | 0 (2 applied after an abort, 225 repeated, 11 unguarded) | 2 unguarded (6 unguarded) | 0 (0) | 2 applied after an abort, 14 repeated, 7 unguarded (4 unguarded) | 0 (0) |
+| go-redis | 0 (139 repeated) | 0 (0) | 0 (40 repeated) | 34 repeated (36 repeated) | 0 (0) |
+| Acknowledged writes, all libraries | 1,370,348 (849,922) | 154,769 (213,124) | 204,975 (245,713) | 211,612 (172,034) | 241,645 (115,075) |
+
+- Each crash is followed by the node's return, which the table omits. Those 20 moves reordered 34 unawaited writes of node-redis (26) and 2 of ioredis (24), and left 16 transactions of redis-rs unguarded (9).
+- redis-rs also had 1 to 3 transactions in each run of 20 crashes that replied null although they had executed. A WATCH that has stayed on another node aborts their retry.
+- All remaining reordering is of writes that did not await the previous reply, except for one pipeline of threaded redis-py in an earlier run. The pauses were run before a paused owner stopped redirecting its old writes.
+- 40fbccf1 was upgraded, rolled back, upgraded again, finalized and restarted, zone by zone, under this load. Of 866,533 acknowledged writes, 2 unawaited ones of ioredis 6 were reordered, and 2 transactions of redis-rs were unguarded. No write got `UNKNOWNOUTCOME` for a recovery.
+
+## What it found in the first retry window
+
+| Finding | Fix | Cost |
+|---|---|---|
+| redis-rs and go-redis repeated writes in each of 6 crashes | A window of 1.5 s | Their writes fail for that time |
+| redis-py repeated transactions after 2.9 to 3.6 s, since they reload the map only at every fifth failure | 5.5 s for transactions | The same |
+| GLIDE, ioredis 6 and redis-py executed a conditional transaction's commands alone, in about half of the moves | Only EXEC gets the redirect | None seen for their ordinary transactions, with redis-py 6.4 too |
+| ioredis 6 repeated the requests for a silent node after the window | 3.5 s, unless the failed node's host refuses a connection | Writes resume 2.5 s later after a silent failure |
+| A client that stalled for 1.2 s reordered and repeated writes, in 7 of 8 clients. An overloaded machine had caused that too | The window starts at a connection's first write, and outlasts a gap | A slow client gets one more error |
+| A BullMQ job that ended in the window ran twice | Scripts with a `:stalled` key are exempt | In 3 crashes, no job ran twice, and one stalled. `add` still fails |
+
+One client of an overloaded run reordered 20 writes after a storage outage. That was not reproduced. By ioredis's source, its retries await a reload of the map, which can take 1 s, so a loss of all leases now counts as a silence.
+
+## Not fixed
+
+- **Unawaited writes in a move.** Any change of the client's map lets the next write overtake one that is still at the former owner.
+- **Retries after a timeout** of redis-py, redis-rs and go-redis. A window would have to outlast a timeout that the application chooses, and is 5 s by default in two of them.
+- **WATCH of redis-rs.** It follows a redirect to an unknown node on a new connection, and replaces that when its map arrives. A redirect to the same node first might avoid that, and was not tried.
+- **The late window** of an old connection. No event on it proves that the map is current, since ioredis and GLIDE fetch the map on other connections. Many reads of the slot would make it likely.
+- **`ECONNREFUSED` in the error's text** would make BullMQ retry, by its source, but also idle its worker for 15 s.
+- After a crash, go-redis's `Watch` kept dialling the failed node for over 6 s in the first runs on both builds.
