@@ -140,3 +140,23 @@ In a development build, a compute node uses 1.8% of a core, of which 0.4% is the
 | 0 | 538 | 0 | 0 | 2.5 |
 
 The first run served only 284,000 operations per second. Even so no lease expired at any replica.
+
+## Slow takeovers in young or busy clusters
+
+With little data a silent zone took 1.1 to 1.4 s, and 2 to 5 s just after a preload or a burst of writes. The guess was that load lengthens the silence timeout.
+**It did not in any run.** The timeout was 250 ms after every preload and burst, also at a load average of 118 on 32 cores. The logs showed three other causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The timeout was 1.5 s in a process's first 5 s, and a small preload ends sooner | A fault 3.6 s after the start: election after 1.50 s, recovery 1.65 s | The period is 1 s. In the simulator, an owner that has run for 2 s is replaced within 350 ms |
+| Both followers campaigned within a millisecond | One of eight zone losses skipped to term 4, and elected after 0.60 s instead of 0.28. Presumably the later follower deposed the winner | Heartbeats leave at the same instants, and followers campaign 50 ms apart, the greatest ID first. Six later elections each took one term, which is too few to prove the gain |
+| The survivors are still busy with the burst | Recovery 1.4 s with the slots assigned after 0.29 s; see also the first run below | None |
+
+An idle 32-core machine, da820790, the leader's zone paused, three runs:
+
+| Fault time | Slots assigned, s | Last slot served, s | Recovery, s | Collateral, s |
+|---|---|---|---|---|
+| 0.5 s after the default preload and its compaction, at 100,000 operations per second | 0.23, 0.23, 0.23 | 0.27, 0.25, 0.25 | 0.45, 0.30, 0.30 | 0.10, 0, 0 |
+| 0.5 s after 4 s of 20 kB SETs in a closed loop, at 60,000 | 0.23, 0.26, 0.26 | 0.56, 0.28, 0.29 | 2.05, 0.35, 0.35 | 1.65, 0, 0 |
+
+The run of 2.05 s had 4,348 `TRYAGAIN` replies and 2.3% steal. It was not traced further.

@@ -13,3 +13,5 @@
 | Default | 48 | 1,261, 911, 1,091 |
 | `--read-mode lease` | 48 | 12, 0, 0 |
 | Default | 480 | 0, 0, 0 |
+
+The zone is now evacuated after about 0.35 s ([slow-zone-agreement.md](slow-zone-agreement.md)).
