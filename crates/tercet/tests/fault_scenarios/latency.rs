@@ -21,7 +21,8 @@ fn check_latency(name: &str, latency_ms: f64, limit_ms: f64) -> Result<(), Strin
 #[test]
 fn reads_take_less_than_a_round_trip_between_zones() {
     let report = run_game("--zone-round-trip 1ms");
-    expect_known_failure(check_latency("the median read", report.summary.read.p50_ms, 1.0));
+    KnownLimits { target: 1.0, hard_limit: 250.0 }
+        .check_value("read p99 in ms", report.summary.read.p99_ms);
 }
 
 #[test]
