@@ -24,6 +24,9 @@ of those writes. With two compute nodes 700 ms fast and slow, 7 of 31 lacked an 
 does not always take longer than the error: grants and records carry whole milliseconds, and a commit on loopback takes less than one. No backup lacked a write
 that was acknowledged before its command started.
 
+The error is larger if compute nodes start while a zone is down, because they then accept any time between the two remaining clocks, up to the 1 s of a dispute.
+With one zone 800 ms fast, three of three backups had gaps among their last 330 to 380 writes. The expected-failure test uses this case, since it does not need fast commits.
+
 **A wrong guess.** The test of debits and credits passed for the end of the old continuous backup, because that window is short. The test therefore
 also asserts that no restored write was sent after the listed end.
 

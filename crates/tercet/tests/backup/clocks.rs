@@ -2,7 +2,8 @@
 
 #![cfg(target_arch = "x86_64")]
 
-use std::thread::sleep;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, ShiftedClock, wait_until};
@@ -298,4 +299,56 @@ fn retention_deletes_nothing_by_a_disputed_time() {
         assert!(backup.envs(clock.get_environment()).status().unwrap().success());
         assert_eq!(std::fs::read_dir(&archiver.location).unwrap().count(), expected_count);
     }
+}
+
+/// Backs up while one client writes increasing numbers to the keys in turn. Fails unless the
+/// restored numbers are consecutive, as they are after each write.
+fn check_backup_is_a_prefix(cluster: &Cluster, location: &str) -> Result<(), String> {
+    const KEY_COUNT: usize = 32;
+    let format_key = |number: usize| format!("key:{}", number % KEY_COUNT);
+    let (mut client, is_stopped) = (cluster.connect(), AtomicBool::new(false));
+    let mut write_number = |number: usize| {
+        client.call_until_success(["SET", &format_key(number), &number.to_string()]);
+    };
+    (0..KEY_COUNT).for_each(&mut write_number);
+    let output = scope(|scope| {
+        let numbers = (KEY_COUNT..).take_while(|_| !is_stopped.load(Relaxed));
+        scope.spawn(|| numbers.for_each(write_number));
+        let output = cluster.build_command(&["backup", location]).output();
+        is_stopped.store(true, Relaxed);
+        output.unwrap()
+    });
+    assert!(output.status.success(), "{output:?}");
+    cluster.run_command(&["restore", location, "--overwrite"]);
+    let mut numbers: [usize; KEY_COUNT] = std::array::from_fn(|index| {
+        client.call_until_success(["GET", &format_key(index)]).as_str().unwrap().parse().unwrap()
+    });
+    numbers.sort_unstable();
+    let is_prefix = numbers[KEY_COUNT - 1] - numbers[0] < KEY_COUNT;
+    is_prefix.then_some(()).ok_or(format!("the restored writes have a gap: {numbers:?}"))
+}
+
+#[test]
+fn backup_ends_at_one_time_although_the_clocks_of_compute_nodes_differ() {
+    let mut cluster = Cluster::builder().compute_nodes(2).start();
+    // Without zone c, no median corrects zone b's timestamps, and 800 ms is too little for a
+    // dispute. The error then exceeds a commit's duration on a loaded machine too.
+    let roles = [Role::Controller, Role::Storage, Role::Compute];
+    let _clock = shift_clocks(&mut cluster, "b", &roles, 800);
+    cluster.kill_nodes(&cluster.find_nodes_in_zone("c"));
+    // A running node would keep its last reading of zone c's clock.
+    for node in cluster.find_nodes(Role::Compute) {
+        cluster.restart(node);
+        let is_ready = || cluster.node(node).fetch_path("/ready").contains(" 200 ");
+        wait_until("/ready", DEFAULT_TIMEOUT, is_ready);
+    }
+    wait_until("slots on both compute nodes", DEFAULT_TIMEOUT, || {
+        let nodes = cluster.connect().call_until_success(["CLUSTER", "NODES"]);
+        nodes.as_str().unwrap().lines().filter(|line| line.split(' ').count() > 8).count() == 2
+    });
+    // A backup has no gap if the writer stalls for all of the 100 ms before its last round.
+    tercet_testkit::expect_known_failure((0..10).try_for_each(|index| {
+        let location = cluster.directory().join(format!("backups-{index}"));
+        check_backup_is_a_prefix(&cluster, &location.display().to_string())
+    }));
 }
