@@ -275,15 +275,25 @@ impl<R: BufRead> FileReader<R> {
             && matches!(decode_value(part), Err(RdbError::EmptyCollection))
     }
 
-    /// Fails if [`decode_value`] refuses the last part, unless that is only empty.
-    pub fn check_part(&self) -> Result<()> {
-        if self.decoded_value.is_some() {
-            return Ok(());
+    /// Fails if [`decode_value`] refuses the last part, unless that is only empty. Calls
+    /// `handle_member` for each member of a set or sorted set, and each field name of a hash.
+    pub fn check_part(&self, mut handle_member: impl FnMut(&[u8])) -> Result<()> {
+        let value = match &self.decoded_value {
+            Some(value) => value,
+            None => &match decode_value(self.get_value_part()) {
+                Err(RdbError::EmptyCollection) => return Ok(()),
+                result => result?,
+            },
+        };
+        match value {
+            RdbValue::Set(members) => members.iter().for_each(|member| handle_member(member)),
+            RdbValue::SortedSet(entries) => {
+                entries.iter().for_each(|(member, _)| handle_member(member));
+            }
+            RdbValue::Hash(fields) => fields.iter().for_each(|field| handle_member(&field.name)),
+            RdbValue::String(_) | RdbValue::List(_) | RdbValue::Stream(_) => {}
         }
-        match decode_value(self.get_value_part()) {
-            Err(RdbError::EmptyCollection) => Ok(()),
-            result => result.map(drop),
-        }
+        Ok(())
     }
 
     /// Returns the last part's value if reading it required decoding it, as for a stream.

@@ -12,6 +12,7 @@ use tercet_migration::rdb_input::read_snapshot;
 use tercet_migration::topology::SlotSet;
 use tercet_rdb::{FileReader, KeyHeader, RdbValue};
 use tercet_resp::{Limits, hash_slot};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::session::Sink;
 
@@ -52,11 +53,15 @@ pub fn check_snapshot(
 ) -> Result<()> {
     read_snapshot(input, libraries, |reader| {
         let (mut is_empty, mut has_more) = (true, true);
+        // Only one part is in memory at a time. Hashes of 128 bits do not collide by chance.
+        let mut member_hashes = Vec::new();
         while has_more {
             has_more = read_checked_part(reader, PART_BYTES)?;
-            reader.check_part()?;
+            reader.check_part(|member| member_hashes.push(xxh3_128(member)))?;
             is_empty &= reader.is_part_empty();
         }
+        member_hashes.sort_unstable();
+        ensure!(member_hashes.is_sorted_by(u128::lt), "it has a member or field twice");
         if is_empty {
             return Ok(());
         }

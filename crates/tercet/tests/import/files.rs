@@ -161,6 +161,30 @@ fn finds_damage_and_duplicate_keys_before_writing() {
 }
 
 #[test]
+fn finds_a_repeated_member_before_writing() {
+    let cluster = Cluster::start();
+    // The two copies of member 0 are 2 MB apart, and so in different parts.
+    let mut large_set = [&b"\x02\x01c\x80"[..], &40_001_u32.to_be_bytes()].concat();
+    large_set
+        .extend((0..40_000).chain([0]).flat_map(|index| format!("\x32{index:050}").into_bytes()));
+    let set = b"\x02\x01c\x02\x011\xc0\x01";
+    let intset = b"\x0b\x01c\x0c\x02\0\0\0\x02\0\0\0\x07\0\x07\0";
+    let sorted_set = b"\x03\x01c\x02\x01m\x011\x01m\x012";
+    let hash = b"\x04\x01c\x02\x01f\x01v\x01f\x01w";
+    let mut client = cluster.connect();
+    for entry in [&set[..], intset, sorted_set, hash, &large_set] {
+        let path = write_file(&cluster, "repeated.rdb", &[b"\0\x01k\x01v", entry]);
+        let import = cluster.build_command(&["import", "--rdb", &path]);
+        assert_fails_with(import, "it has a member or field twice");
+        assert_eq!(client.call_until_success(["GET", "k"]), Value::Null);
+    }
+    // A list's elements and a hash's values can repeat, and two keys can share a member.
+    let (list, hash) = (b"\x01\x01l\x02\x01f\x01f", b"\x04\x01h\x02\x01f\x01f\x01g\x01f");
+    let path = write_file(&cluster, "valid.rdb", &[list, hash, b"\x02\x01s\x01\x01f"]);
+    assert!(cluster.run_command(&["import", "--rdb", &path]).contains("Imported 3 keys"));
+}
+
+#[test]
 fn failover_in_the_middle_of_a_list_neither_loses_nor_repeats_elements() {
     let cluster = Cluster::start();
     let server = ReferenceServer::start("valkey-server", &[]);
