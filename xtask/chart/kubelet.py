@@ -16,6 +16,8 @@ from pathlib import Path
 from control_plane import HOST_ADDRESS, NAMESPACE, ControlPlane, Object, write_kubeconfig
 
 POLL_INTERVAL_SECONDS = 0.2
+# An injected container that is not running. Its state must not affect a rollout.
+SIDECAR_STATUS: Object = {"name": "sidecar", "state": {"waiting": {"reason": "CrashLoopBackOff"}}}
 # The first line waits until the parent has moved a link into the new namespace.
 START_SCRIPT = """echo; read -r address
 ip link set lo up && ip link set eth0 up && ip address add "$address/16" dev eth0 &&
@@ -139,7 +141,7 @@ class Pod:
             "phase": phase,
             "podIP": self.address,
             "conditions": [{"type": "Ready", "status": str(self.is_ready)}],
-            "containerStatuses": [{"name": container["name"], "state": state}],
+            "containerStatuses": [SIDECAR_STATUS, {"name": container["name"], "state": state}],
         }
         if status != self.last_status:
             self.last_status = status

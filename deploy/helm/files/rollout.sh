@@ -87,7 +87,7 @@ advance_restart() {
   local missing_count=0 unready_pods=() outdated_unready_pod=
   local -A hashes=() outdated_pods=()
   # The pods are listed first. Otherwise one from a later upgrade would look outdated.
-  pods=$(list_objects pods ':metadata.name,:metadata.uid,:metadata.labels.role,:metadata.ownerReferences[0].name,:metadata.annotations.tercet/spec-hash,:status.conditions[?(@.type=="Ready")].status,:status.containerStatuses[0].state.running.startedAt,:metadata.deletionTimestamp' \
+  pods=$(list_objects pods ':metadata.name,:metadata.uid,:metadata.labels.role,:metadata.ownerReferences[0].name,:metadata.annotations.tercet/spec-hash,:status.conditions[?(@.type=="Ready")].status,:status.containerStatuses[?(@.name=="tercet")].state.running.startedAt,:metadata.deletionTimestamp' \
     --field-selector status.phase!=Failed,status.phase!=Succeeded)
   workloads=$(list_objects statefulsets,replicasets \
     ':metadata.name,:spec.replicas,:spec.template.metadata.annotations.tercet/spec-hash')
