@@ -14,6 +14,7 @@ pub(crate) mod apply;
 mod change;
 mod digest;
 mod element_counts;
+mod key_state;
 mod list_deltas;
 mod reducer;
 mod snapshot;
@@ -21,6 +22,7 @@ mod snapshot;
 pub use change::Change;
 pub use digest::{DigestBuilder, compute_name_digest};
 pub use element_counts::ElementCounts;
+pub use key_state::KeyState;
 pub use reducer::Reducer;
 pub(crate) use snapshot::PushBatch;
 

@@ -1,0 +1,21 @@
+//! One key, rebuilt from its effects without a table.
+
+use super::apply::apply_effect;
+use super::{Effect, EffectError};
+use crate::ValueView;
+use crate::entry::Entry;
+
+/// Starts as an absent key. Nothing expires.
+#[derive(Default)]
+pub struct KeyState(Option<Entry>);
+
+impl KeyState {
+    pub fn apply_effect(&mut self, effect: Effect<'_>) -> Result<(), EffectError> {
+        apply_effect(&mut self.0, effect)
+    }
+
+    /// Returns the value and the deadline, unless the key is absent.
+    pub fn get_value(&self) -> Option<(ValueView<'_>, Option<u64>)> {
+        self.0.as_ref().map(|entry| (entry.view(&[]), entry.deadline_ms()))
+    }
+}
