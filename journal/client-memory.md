@@ -37,7 +37,7 @@ Growth of the peak RSS in MiB, with a limit of 64 MiB, 200 connections and a val
 - Connections that waited for the exemption were never closed, since they were not at fault. With 200 unfinished requests, each
   got its turn and stalled for 2 s. They are now closed too, but only when the holder itself has stalled.
 - The first test demanded that a well-behaved 2 MiB GET succeed at once behind 200 stalled clients. Until a client has been sent something,
-  nothing distinguishes it from them, so it [waits until they are closed](reply-behind-stalled-clients.md). Small requests are not affected.
+  nothing distinguishes it from them, so it [waits until they are closed](fixes/reply-behind-stalled-clients.md). Small requests are not affected.
 - The test's first bound counted the limit once, plus the exemption. A buffer that grows by doubling leaves as much again in freed
   pages, which the subscribers' case showed, so the documented bound counts the limit twice.
 

@@ -13,7 +13,7 @@ The conclusion was wrong: the owner can refuse such writes, as `retry-window.md`
 Refusing until the refused command returns would starve that client. Closing the connection fails other slots' callers, and ioredis
 repeats unanswered commands independently of refused ones. A longer gap only moves the limit, and delays each retry by as much.
 
-**Libraries that repeat a whole pipeline** are [covered](refusal-repeats-executed-writes.md) unless it arrives in parts.
+**Libraries that repeat a whole pipeline** are [covered](fixes/refusal-repeats-executed-writes.md) unless it arrives in parts.
 On Valkey 9.1, redis-rs's pipelines with BLPOP had 22 duplicates in 12 planned failovers.
 
 **A message behind a refused write**, on a connection that callers share, looks like another caller's. Valkey 9.1 also publishes the PUBLISH that follows a MOVED.

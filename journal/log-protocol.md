@@ -34,7 +34,7 @@ be used to rank logs. We derive the history from the `EpochStart` records held, 
 The first idea for bounding it was to drop entries below the commit LSN. That is wrong. A replica that was down
 for several epochs would share no entry with the adopted history and would truncate to its own commit LSN,
 dropping committed records of which it may be one of two holders. History is pruned only once all three voting
-replicas have acknowledged an `EpochStart`, or [for a long history](history-grows-in-zone-outage.md), once two have.
+replicas have acknowledged an `EpochStart`, or [for a long history](fixes/history-grows-in-zone-outage.md), once two have.
 
 ## A mistake found in review
 

@@ -64,7 +64,7 @@ fell from 4.6 s to 0.26 s (one run each, on a busy machine).
 |---|---|
 | The switch of a replica change | It does not wait. The planner postpones it while a retained replica reports a lagging slot (`crates/tercet-cluster/tests/controller/replica_change.rs`), and a switch that meets a new gap is cancelled after the claim timeout |
 | The lagging replica is stale or full | Inherent. It cannot be a second copy of anything, so with the failed replica two zones are faulty |
-| The partner fails before the other peer has caught up | No replica that answers has the whole log. The returning peer could complete its own log from the witness log, which is short. But the witness log would then be served to peers, and claims would have to rank it: the design that was rejected above. Later [built for running owners](storage-witness-partner-fails.md) |
+| The partner fails before the other peer has caught up | No replica that answers has the whole log. The returning peer could complete its own log from the witness log, which is short. But the witness log would then be served to peers, and claims would have to rank it: the design that was rejected above. Later [built for running owners](fixes/storage-witness-partner-fails.md) |
 | A write above 16 MiB | A few lines would remove it, since a session already copies the records that it does not hold. But the witness log is written by the append thread, so every slot would wait for that write, and a write of over 3 s gets the only remaining replica beside the partner recorded as down. It needs record files in the witness log first. Now only its own slot waits |
 
 `tercet_storage_witness_slots` counts the obligations.

@@ -32,7 +32,7 @@ With the real redis-py 8.2.1 and valkey-py 6.2.0, the INCR above is now applied 
 - **ASK to the node itself for go-redis.** It repeats only that command, so no gap between segments would matter. But it does not back off, and the application would see a redirect for an outage. Not built.
 - **A redirect to another zone for valkey-py**, as after 1.5 s in a partition. Before that time a node cannot know that it is cut off, and a storage outage has no such zone.
 - **go-redis's rule for every unknown library.** On a shared connection, one cold key would refuse all callers. An unknown library gets only redis-rs's rule and forwarding.
-- **Keeping the self-redirect for ioredis 5.** Its repeated read has the same bytes as a second read that must see a write in between ([details](self-redirect-reorders-read.md)).
+- **Keeping the self-redirect for ioredis 5.** Its repeated read has the same bytes as a second read that must see a write in between ([details](fixes/self-redirect-reorders-read.md)).
   Without the redirect it leaves a silent node only with `slotsRefreshInterval`. A wrong answer is worse.
 
 ## Left

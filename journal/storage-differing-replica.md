@@ -60,5 +60,5 @@ another catches up is enough to cause it. Comparing older keys with the lagging 
 whole slot: the first GET after a takeover took 3.6 s with 2M keys of 100 bytes in the slot and 13.2 s with 8M, against 0.3 s (one run each, development build, busy machine). So every large slot would miss
 the 10 s in an ordinary crash, and a later fetch of an evicted key would still read one replica. It was removed.
 
-**Cost.** A slot cannot be loaded while its three replicas differ, or two differ and the third is down. While no two replicas reach each other, [the reader relays their digests](replicas-without-peer-links.md).
+**Cost.** A slot cannot be loaded while its three replicas differ, or two differ and the third is down. While no two replicas reach each other, [the reader relays their digests](fixes/replicas-without-peer-links.md).
 With a zone down, cold reads at saturation fell from 127,000 to 70,000 per second (medians of three). With simulated overloaded disks, half as many fetches succeeded.

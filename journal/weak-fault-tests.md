@@ -16,4 +16,4 @@ Found by a review of the project's records (model-run).
 | `interruptions` | The lagging replica was restarted with a higher catch-up rate | Restored, since a catch-up now ends at any write rate |
 | `many_arguments` | The bound of 20 ns per argument became a ratio | Both. Nine runs on a busy machine took 5 to 11 ns |
 | Drains in `capacity` | TRYAGAIN was accepted | It is an error, also in `scale_out` |
-| `client_memory` | A large GET behind 200 stalled clients may get OOM and be repeated | Restored, with all three kinds of request on one node again, since [the cause is fixed](reply-behind-stalled-clients.md) |
+| `client_memory` | A large GET behind 200 stalled clients may get OOM and be repeated | Restored, with all three kinds of request on one node again, since [the cause is fixed](fixes/reply-behind-stalled-clients.md) |

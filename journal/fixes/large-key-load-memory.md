@@ -8,4 +8,4 @@ Found by independent testing of residency (model-run). A handoff's target reache
 
 **Test.** `handoff_loads_only_the_large_keys_that_fit`, `demanded_keys_are_built_within_their_budget`
 
-A single key above the limit has [its own entry](oversized-key.md).
+A single key above the limit has [its own entry](../oversized-key.md).

@@ -14,4 +14,4 @@
 | `--read-mode lease` | 48 | 12, 0, 0 |
 | Default | 480 | 0, 0, 0 |
 
-The zone is now evacuated after about 0.35 s ([slow-zone-agreement.md](slow-zone-agreement.md)).
+The zone is now evacuated after about 0.35 s ([slow-zone-agreement.md](../slow-zone-agreement.md)).

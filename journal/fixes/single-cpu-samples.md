@@ -7,4 +7,4 @@
   `event_loop_compiles_no_long_script_and_loads_no_library`.
 - **Cost:** an independent review (model-run) found them as strict for a command that is always slow, but weaker for an intermittent stall:
   one with probability p now fails them with p³.
-- **Since replaced:** the repetition could hide such a stall, so these tests [assert counts](fixes/tests-that-could-not-fail.md).
+- **Since replaced:** the repetition could hide such a stall, so these tests [assert counts](tests-that-could-not-fail.md).

@@ -7,6 +7,6 @@
   Slots of which two replicas fail it are reported as stalled, and move after 3 s. The gap was then 6.8 to 7.4 s.
 - **Rejected:** reporting the failed fetches themselves, since they also fail on slow disks, where a takeover makes more slots cold. Padding
   the lease renewals, since a fault of all links would then stop small requests too.
-- **Regression:** all three had to fail it, even once a fetch [needed two replicas](storage-differing-replica.md). Rereading that change found it.
+- **Regression:** all three had to fail it, even once a fetch [needed two replicas](../storage-differing-replica.md). Rereading that change found it.
 - **Tests:** `replaces_owner_that_cannot_fetch_evicted_values`, `replaces_owner_that_can_fetch_from_only_one_replica`.
 - **Cost:** a new read operation in cluster version 5, and one connection attempt per second to a storage node that has failed the echo.

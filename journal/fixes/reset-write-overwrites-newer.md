@@ -9,5 +9,5 @@
   clients closed without reading (`write_of_a_reset_connection_is_not_discarded_for_another_key_of_its_slot`). Only scripts are still judged by slot.
 - **Cost.** One hash and one store for each written key. An unacknowledged write is also discarded where the order does not matter, as for INCR.
 - **Rejected.** The same rule after an orderly close, which looks like a half-close: any other writer of a slot would cut the pipeline of a client that
-  awaits its replies. Such a write still executes after a wait of under 150 ms, which [the guarantees](../docs/guarantees.md) allow.
+  awaits its replies. Such a write still executes after a wait of under 150 ms, which [the guarantees](../../docs/guarantees.md) allow.
 - **Test.** `disconnection::write_of_a_reset_connection_does_not_overwrite_a_newer_one`.

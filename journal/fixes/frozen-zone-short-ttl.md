@@ -25,7 +25,7 @@
 
 This is an argument; no variant was built.
 
-- The [comparison](zone-reads.md) runs at the owner, after a grant. The local replica has stored the record by then, and the claim that must
+- The [comparison](../zone-reads.md) runs at the owner, after a grant. The local replica has stored the record by then, and the claim that must
   adopt it follows the failure of another replica, so no knowledge of the owner or the claimant helps.
 - The replica would have to compare the clocks itself, from a time in each append message. That reveals nothing when both clocks stop for
   equally long, which is this case. A difference of 1 s with the owner stopped for longer already starts the hold.

@@ -7,5 +7,5 @@
 - **Wrong guess.** node-redis 4 does not send version 4, but 1, that of its inner package.
 - **Cost.** Such a connection, also of another unnamed library, waits 50 ms once in each move.
 - **Not fixed.** With one Ruby thread per process, two runs had no duplicate. With 12 busy threads, 8 pipelines in three runs had one. Each had a gap of
-  161 ms or more, which [counts as its end](client-retries-beyond-the-server.md).
+  161 ms or more, which [counts as its end](../client-retries-beyond-the-server.md).
 - **Test.** `pipeline_end::pipelines_of_redis_rb_and_node_redis_4_are_not_redirected_in_part`.

@@ -1,6 +1,6 @@
 # Writes waited for a witness's whole gap after its partner failed
 
-Recorded when [witnesses](log-witnesses.md) were added. With a gap of 600 MiB, the first write after the third replica's return took 2.9 s.
+Recorded when [witnesses](../log-witnesses.md) were added. With a gap of 600 MiB, the first write after the third replica's return took 2.9 s.
 
 **Causes.** The returning replica could not get the records that only the witness log had. And an owner counted a witness's acknowledgement for a failed partner as
 progress, so it neither asked for a new partner nor timed the write out.

@@ -16,5 +16,5 @@
 - **Test:** `scan_is_complete_if_the_client_drops_a_failed_node`.
 - **Cost:** a scan that spans a takeover can repeat the keys that a successor has listed before it.
   `scan_iter` raises KeyError if a node leaves the client's map while the first round's keys are consumed. That [also affected](scan-iter-key-error.md) scans that needed only one round.
-- **Still open:** for other clients, a successor whose part of the scan has ended before the takeover, since no request follows, as for [KEYS](keys-across-nodes.md).
+- **Still open:** for other clients, a successor whose part of the scan has ended before the takeover, since no request follows, as for [KEYS](../keys-across-nodes.md).
   So is a successor that has four takeovers, or replaces the cursor in that cache, between two calls.

@@ -1,6 +1,6 @@
 # Loads and backups failed while no two replicas reached each other
 
-- **Found by:** an independent review of [confirmed reads](storage-differing-replica.md) (model-run). The last release did not have it.
+- **Found by:** an independent review of [confirmed reads](../storage-differing-replica.md) (model-run). The last release did not have it.
 - **Symptom:** with only the links between storage nodes cut, large keys got TRYAGAIN, and DBSIZE and backups failed.
 - **Cause:** a storage node refuses a stream that no peer confirms, and it asked its peers only directly.
 - **Fix:** a reader that gets such a refusal connects to the node and to each peer, and relays the requests for digests. The comparison is unchanged.
