@@ -97,9 +97,10 @@ async fn run_cluster(
         description = supervisor.wait_for_exit() => bail!("start-up failed: {description}"),
     }
     write_json(&config.data_dir.join(CLUSTER_FILE_NAME), &json!({ "processes": processes }))?;
-    if let Some(controller) = layout.nodes.iter().find(|node| node.role == "controller") {
-        tracing::info!("status page: http://{}/", controller.metrics_address);
-    }
+    let controllers = Vec::from_iter(layout.nodes.iter().filter(|node| node.role == "controller"));
+    let addresses = Vec::from_iter(controllers.iter().map(|node| node.address.to_string()));
+    tracing::info!("status: `tercet status --controllers {}`", addresses.join(","));
+    tracing::info!("status page: http://{}/", controllers[0].metrics_address);
     tracing::info!("ready: connect with `redis-cli -c -p {}`, stop with Ctrl-C", config.port);
     loop {
         let description = supervisor.wait_for_exit().await;
