@@ -1,4 +1,4 @@
-//! Marks a test as expected to fail while the README lists its bug under "Known issues".
+//! Marks a test as expected to fail while docs/known-issues.md lists its bug.
 
 use std::fmt::Debug;
 
@@ -6,8 +6,8 @@ use std::fmt::Debug;
 /// must panic before this call. Panics once the bug is gone, so that the test becomes a regular one.
 #[track_caller]
 pub fn expect_known_failure(outcome: Result<(), String>) {
-    let symptom =
-        outcome.expect_err("the known issue is gone: assert the result, and update the README");
+    let symptom = outcome
+        .expect_err("the known issue is gone: assert the result, update docs/known-issues.md");
     println!("expected failure: {symptom}");
 }
 

@@ -1,4 +1,4 @@
-//! The latency targets that Tercet misses. The README lists them as known issues.
+//! The latency targets that Tercet misses. docs/known-issues.md lists them.
 
 use tercet_bench::experiment::{Experiment, System};
 use tercet_bench::report::Report;
