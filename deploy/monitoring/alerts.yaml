@@ -103,6 +103,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has I/O errors, blocked I/O or corrupt data"
           runbook: docs/runbook.md#a-disk-is-damaged
+      - alert: TercetSlowRequests
+        expr: histogram_quantile(0.99, sum by (job, instance, le) (rate(tercet_compute_request_duration_seconds_bucket[2m]))) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Request p99 on {{ $labels.instance }} is {{ $value | humanizeDuration }}"
+          runbook: docs/runbook.md#latency-is-high
       - alert: TercetSlowCommits
         expr: histogram_quantile(0.99, sum by (job, le) (rate(tercet_compute_commit_duration_seconds_bucket[2m]))) > 0.02
         for: 5m

@@ -48,17 +48,47 @@ extern "C" fn read_shifted_clock(clock: libc::clockid_t, time: &mut libc::timesp
     if unsafe { libc::syscall(libc::SYS_clock_gettime, clock, &raw mut *time) } != 0 {
         return -libc::EINVAL;
     }
+    shift_time(clock, time);
+    0
+}
+
+fn shift_time(clock: libc::clockid_t, time: &mut libc::timespec) {
     let position = match clock {
         libc::CLOCK_REALTIME => 0,
         libc::CLOCK_BOOTTIME => 8,
-        _ => return 0,
+        _ => return,
     };
-    let (file, mut offset) = (OFFSET_FILE.get().expect("the constructor has run"), [0; 8]);
+    let (Some(file), mut offset) = (OFFSET_FILE.get(), [0; 8]) else { return };
     file.read_exact_at(&mut offset, position).expect("cannot read CLOCK_OFFSET_FILE");
     let time_ns = time.tv_sec * NANOSECONDS_PER_SECOND + time.tv_nsec + i64::from_ne_bytes(offset);
     time.tv_sec = time_ns / NANOSECONDS_PER_SECOND;
     time.tv_nsec = time_ns % NANOSECONDS_PER_SECOND;
-    0
+}
+
+/// Shifts the kernel's receive timestamp like the wall clock.
+///
+/// # Safety
+///
+/// `message` must be valid for the system call.
+// SAFETY: it has the signature and the behaviour of the libc function that it replaces.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn recvmsg(
+    descriptor: libc::c_int,
+    message: *mut libc::msghdr,
+    flags: libc::c_int,
+) -> isize {
+    // SAFETY: the caller guarantees that `message` is valid. After a success, the kernel has written
+    // its control messages, and one of type `SCM_TIMESTAMPNS` holds an aligned `timespec`.
+    unsafe {
+        let result = libc::syscall(libc::SYS_recvmsg, descriptor, message, flags) as isize;
+        if result >= 0
+            && let Some(header) = libc::CMSG_FIRSTHDR(message).as_mut()
+            && (header.cmsg_level, header.cmsg_type) == (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS)
+        {
+            shift_time(libc::CLOCK_REALTIME, &mut *libc::CMSG_DATA(header).cast());
+        }
+        result
+    }
 }
 
 /// # Safety

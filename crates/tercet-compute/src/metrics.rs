@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -15,7 +15,7 @@ use tercet_log::{QUORUM_SIZE, SLOT_COUNT};
 use crate::clients::BlockState;
 use crate::diagnostics::{ProcessUsage, read_cpu_seconds};
 use crate::node::Node;
-use crate::statistics::{HISTOGRAM_BUCKET_COUNT, Total};
+use crate::statistics::{DurationHistogram, RequestPhase, Total};
 
 /// Above the longest silence timeout, after which the node would lose its slots.
 const MAX_READY_RENEWAL_DELAY: Duration = Duration::from_secs(2);
@@ -53,6 +53,7 @@ impl fmt::Debug for NodeCollector {
 impl Collector for NodeCollector {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         encode_totals(self.0, &mut encoder)?;
+        encode_requests(self.0, &mut encoder)?;
         encode_commands(self.0, &mut encoder)
     }
 }
@@ -101,25 +102,37 @@ fn encode_totals(node: &Node, encoder: &mut DescriptorEncoder) -> fmt::Result {
     Ok(())
 }
 
+/// See [`DurationHistogram::merge_buckets`] for `powers`.
+fn encode_histogram(
+    mut encoder: MetricEncoder,
+    histogram: &DurationHistogram,
+    powers: impl Iterator<Item = usize>,
+) -> fmt::Result {
+    let (sum, buckets) = (histogram.sum_ns.get() as f64 / 1e9, histogram.merge_buckets(powers));
+    encoder.encode_histogram::<NoLabelSet>(sum, histogram.get_count(), &buckets, None)
+}
+
+fn encode_requests(node: &Node, encoder: &mut DescriptorEncoder) -> fmt::Result {
+    // From 32 microseconds to 8 seconds.
+    let (requests, powers) = (node.statistics.collect_requests(), 5..=23);
+    let (name, help) = ("request_duration_seconds", "Time from a request's arrival to its reply");
+    let metric = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
+    encode_histogram(metric, &requests.totals, powers.clone())?;
+    let (name, help) = ("request_phase_seconds", "The parts of a request's duration");
+    let mut family = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
+    for (name, histogram) in RequestPhase::NAMES.into_iter().zip(&requests.phases) {
+        encode_histogram(family.encode_family(&[("phase", name)])?, histogram, powers.clone())?;
+    }
+    Ok(())
+}
+
 fn encode_commands(node: &Node, encoder: &mut DescriptorEncoder) -> fmt::Result {
     let (name, help) = ("command_duration_seconds", "Execution time, without the wait for commit");
     let mut family = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
     for (spec, statistics) in node.statistics.collect_commands() {
         // Powers of 4 from 2 microseconds, to limit the number of time series.
-        let mut buckets: Vec<(f64, u64)> = (1..HISTOGRAM_BUCKET_COUNT as i32 + 1)
-            .step_by(2)
-            .zip(statistics.histogram.chunks(2))
-            .map(|(power, counters)| {
-                (2_f64.powi(power) / 1e6, counters.iter().map(|counter| counter.get()).sum())
-            })
-            .collect();
-        buckets.last_mut().expect("there are buckets").0 = f64::MAX;
-        let count = buckets.iter().map(|bucket| bucket.1).sum();
-        let sum = statistics.duration_ns.get() as f64 / 1e9;
-        let labels = [("command", spec.name)];
-        family
-            .encode_family(&labels)?
-            .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)?;
+        let (labels, powers) = ([("command", spec.name)], (1..=27).step_by(2));
+        encode_histogram(family.encode_family(&labels)?, &statistics.durations, powers)?;
     }
     let mut family =
         encoder.encode_descriptor("errors", "Error replies by code", None, MetricType::Counter)?;

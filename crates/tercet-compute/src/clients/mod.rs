@@ -24,7 +24,7 @@ use crate::client_memory::{ClientMemory, UNCHARGED_BYTES};
 use crate::config::ComputeConfig;
 use crate::replica_endpoint::EndpointRole;
 use crate::replication::read_time;
-use crate::statistics::Counter;
+use crate::statistics::{Counter, RequestPhase};
 
 const MAX_EXPECTED_MAILBOX_BYTES: usize = 1 << 20;
 /// An older report may be wrong. Its client gets a new one when it needs that.
@@ -93,6 +93,8 @@ pub(crate) struct ClientActivity {
     pub awaits_memory: AtomicBool,
     pub awaits_metadata: AtomicBool,
     pub has_watches: AtomicBool,
+    /// The kind of wait that an operation has ended in this turn.
+    pub finished_wait: AtomicCell<Option<RequestPhase>>,
 }
 
 /// Encoded push messages that the connection's task has not taken yet.

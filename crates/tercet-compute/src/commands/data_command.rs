@@ -63,6 +63,7 @@ impl ServerContext<'_> {
                 Outcome::WouldBlock(request) => Some(request),
                 Outcome::NotResident => {
                     let result = Box::pin(self.execution.fetch_under_lock(spec, arguments)).await;
+                    self.session.record_wait(WaitReason::Fetch);
                     result.inspect_err(|_: &CommandError| self.execution.roll_back())?;
                     continue;
                 }

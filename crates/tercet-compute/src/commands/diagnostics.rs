@@ -142,15 +142,15 @@ impl ServerContext<'_> {
         let mut commands = self.node.statistics.collect_commands();
         commands.retain(|(spec, statistics)| {
             let is_match = |name: &String| name == spec.name || name == spec.get_root_name();
-            statistics.get_call_count() > 0 && (names.is_empty() || names.iter().any(is_match))
+            statistics.durations.get_count() > 0 && (names.is_empty() || names.iter().any(is_match))
         });
         self.reply.write_map_header(commands.len());
         for (spec, statistics) in commands {
-            let buckets = statistics.collect_cumulative_buckets();
+            let buckets = statistics.durations.collect_cumulative_buckets();
             self.reply.write_bulk(spec.name);
             self.reply.write_map_header(2);
             self.reply.write_bulk("calls");
-            self.reply.write_integer(statistics.get_call_count() as i64);
+            self.reply.write_integer(statistics.durations.get_count() as i64);
             self.reply.write_bulk("histogram_usec");
             self.reply.write_map_header(buckets.len());
             for (upper_bound_us, call_count) in buckets {

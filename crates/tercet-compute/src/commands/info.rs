@@ -175,8 +175,8 @@ fn write_cpu(_: &Node, report: &mut Report) {
 
 fn write_command_stats(node: &Node, report: &mut Report) {
     for (spec, statistics) in node.statistics.collect_commands() {
-        let call_count = statistics.get_call_count();
-        let duration_us = statistics.duration_ns.get() as f64 / 1000.0;
+        let call_count = statistics.durations.get_count();
+        let duration_us = statistics.durations.sum_ns.get() as f64 / 1000.0;
         let value = format!(
             "calls={call_count},usec={duration_us:.0},usec_per_call={:.2},rejected_calls={},\
              failed_calls={}",
@@ -200,7 +200,7 @@ fn write_latency_stats(node: &Node, report: &mut Report) {
         return;
     }
     for (spec, statistics) in node.statistics.collect_commands() {
-        let buckets = statistics.collect_cumulative_buckets();
+        let buckets = statistics.durations.collect_cumulative_buckets();
         let Some(&(_, call_count)) = buckets.last() else { continue };
         let format_percentile = |percentile: &f64| {
             let rank = (percentile / 100.0 * call_count as f64).ceil() as u64;

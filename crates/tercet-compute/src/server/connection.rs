@@ -114,8 +114,12 @@ impl Connection {
     #[inline]
     fn execute_and_send(&mut self, input: &[u8]) -> io::Result<TurnEnd> {
         let session = &mut self.session;
-        self.has_unacknowledged_input |= !input.is_empty();
+        if !input.is_empty() {
+            self.has_unacknowledged_input = true;
+            session.queue_delay = self.transport.measure_queue_delay();
+        }
         session.advance(input);
+        session.update_request_timer(input.len());
         // With Nagle's algorithm, the rest of a pipeline waits for the acknowledgement of its start.
         if self.has_unacknowledged_input && session.is_pipeline_end_awaited() {
             self.has_unacknowledged_input = false;

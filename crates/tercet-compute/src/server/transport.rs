@@ -1,12 +1,15 @@
 //! A client's non-blocking byte stream: a TCP socket, or TLS over one.
 
 use std::io::ErrorKind::WouldBlock;
-use std::io::{self, IoSlice, Read, Write};
+use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::net::TcpStream;
+use std::os::fd::AsRawFd;
 use std::task::{Poll, Waker};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, cmsg_space, recvmsg};
 use rustix::event::epoll::EventFlags;
-use rustix::net::{RecvFlags, SendFlags};
+use rustix::net::SendFlags;
 use tokio_rustls::rustls::ServerConnection;
 
 /// After these events, a short read does not mean that the next one would block.
@@ -17,6 +20,8 @@ pub(super) const CLOSE_EVENTS: EventFlags =
 struct Socket {
     stream: TcpStream,
     readiness: EventFlags,
+    /// When the kernel received the last of the bytes that have been read.
+    receive_time: Option<SystemTime>,
 }
 
 impl Socket {
@@ -26,11 +31,11 @@ impl Socket {
     }
 
     #[inline]
-    fn transfer_bytes(
+    fn transfer_bytes<T>(
         &mut self,
         direction: EventFlags,
-        transfer: impl FnOnce(&TcpStream) -> io::Result<usize>,
-    ) -> io::Result<usize> {
+        transfer: impl FnOnce(&TcpStream) -> io::Result<T>,
+    ) -> io::Result<T> {
         if !self.is_ready(direction) {
             return Err(WouldBlock.into());
         }
@@ -41,12 +46,31 @@ impl Socket {
 impl Read for Socket {
     #[inline]
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = self.transfer_bytes(EventFlags::IN, |stream| {
-            Ok(rustix::net::recv(stream, &mut *buffer, RecvFlags::empty())?.0)
-        })?;
+        let length;
+        (length, self.receive_time) =
+            self.transfer_bytes(EventFlags::IN, |stream| receive_with_time(stream, buffer))?;
         self.readiness.set(EventFlags::IN, length == buffer.len());
         Ok(length)
     }
+}
+
+/// The time requires `SO_TIMESTAMPNS`, and is absent for a moment after a socket first sets that.
+#[inline]
+fn receive_with_time(
+    stream: &TcpStream,
+    buffer: &mut [u8],
+) -> io::Result<(usize, Option<SystemTime>)> {
+    #[repr(align(8))]
+    struct ControlBuffer([u8; cmsg_space::<libc::timespec>()]);
+
+    let (mut control, mut slices) = (ControlBuffer([0; _]), [IoSliceMut::new(buffer)]);
+    let message =
+        recvmsg::<()>(stream.as_raw_fd(), &mut slices, Some(&mut control.0), MsgFlags::empty())?;
+    let time = match message.cmsgs()?.next() {
+        Some(ControlMessageOwned::ScmTimestampns(time)) => Some(UNIX_EPOCH + Duration::from(time)),
+        _ => None,
+    };
+    Ok((message.bytes, time))
 }
 
 impl Write for Socket {
@@ -75,7 +99,7 @@ impl Transport {
     /// `stream` must be non-blocking, and `tls` must have completed its handshake.
     pub fn new(stream: TcpStream, tls: Option<ServerConnection>) -> Self {
         let readiness = EventFlags::IN | EventFlags::OUT;
-        Self { socket: Socket { stream, readiness }, tls: tls.map(Box::new) }
+        Self { socket: Socket { stream, readiness, receive_time: None }, tls: tls.map(Box::new) }
     }
 
     pub fn get_stream(&self) -> &TcpStream {
@@ -107,6 +131,13 @@ impl Transport {
             }
             tls.process_new_packets().map_err(io::Error::other)?;
         }
+    }
+
+    /// The time since the last received bytes arrived in the socket. A step of the wall clock
+    /// distorts it for the bytes that are queued at that moment.
+    #[inline]
+    pub fn measure_queue_delay(&self) -> Duration {
+        self.socket.receive_time.and_then(|time| time.elapsed().ok()).unwrap_or_default()
     }
 
     /// Returns the length of the prefix of `bytes` that it accepted, which is 0 if the stream is

@@ -23,6 +23,7 @@ mod pipeline_end;
 mod publishing;
 mod refusals;
 mod replies;
+mod request_timer;
 mod reroute;
 mod retry_order;
 mod retry_window;
@@ -36,6 +37,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use quanta::Instant;
 use tercet_commands::{Handler, MAX_INLINE_COST};
@@ -49,6 +51,7 @@ use self::memory_account::MemoryAccount;
 use self::operation::{Completion, Operation};
 pub(crate) use self::refusals::find_command_scope;
 use self::replies::ReplyQueue;
+use self::request_timer::RequestTimer;
 use self::reroute::Reroute;
 use self::retry_order::ExpectedRetries;
 pub(crate) use self::state::{ReplyMode, SessionState};
@@ -110,6 +113,9 @@ pub(crate) struct Session<
     fetched_length: usize,
     /// A clock reading taken after all of `input` arrived.
     arrival: ClockReading,
+    /// For how long the last input had been in the socket at `arrival`. The driver sets it.
+    pub queue_delay: Duration,
+    request_timer: Option<RequestTimer>,
     /// The length of the input that has arrived after the state's `earlier_arrival`.
     later_input_length: usize,
     batch_end: BatchEnd,
@@ -142,6 +148,8 @@ impl Session {
             client: state.client.clone(),
             parser: RequestParser::new(get_request_limits(&state)),
             arrival: state.arrival,
+            queue_delay: Duration::ZERO,
+            request_timer: None,
             later_input_length: usize::MAX,
             memory_account: state.memory_account.clone(),
             state: Some(state),

@@ -123,6 +123,7 @@ impl SessionState {
     /// command elsewhere, so neither that nor any later one may execute. The caller then takes the slot's
     /// lock, which checks the route, and checks the user under it.
     pub fn finish_wait(&self, reason: WaitReason) -> CommandResult {
+        self.record_wait(reason);
         let now = read_time();
         if !reason.is_abandoned_on_hangup(now.duration_since(self.start_time))
             && !self.client.is_killed()

@@ -14,7 +14,7 @@ use crate::client_memory::UNCHARGED_BYTES;
 use crate::clients::Client;
 use crate::commit_dependency::CommitDependency;
 use crate::pubsub::Publication;
-use crate::statistics::Total;
+use crate::statistics::{RequestPhase, Total};
 use crate::worker::{MAX_POOLED_BUFFER_BYTES, Worker};
 
 /// Ready replies of at least this size do not wait for the rest of their batch.
@@ -55,6 +55,8 @@ pub(super) struct ReplyQueue<W: Deref<Target = Worker> = &'static Worker> {
     awaited_publication: Option<(Weak<Publication>, usize)>,
     /// Replies from this sequence number on wait only for a confirmation.
     commit_sequence_end: u64,
+    /// The replies since the last [`Self::take_reply_count`].
+    reply_count: u64,
     pub order: PendingReplies,
 }
 
@@ -71,6 +73,7 @@ impl ReplyQueue {
             withheld_output: WithheldOutput::Nothing,
             awaited_publication: None,
             commit_sequence_end: 0,
+            reply_count: 0,
             order: PendingReplies::default(),
         }
     }
@@ -149,6 +152,7 @@ impl ReplyQueue {
         dependency: Option<CommitDependency>,
         is_suppressed: bool,
     ) {
+        self.reply_count += 1;
         if is_suppressed {
             self.buffer.truncate(offset);
         }
@@ -374,6 +378,25 @@ impl ReplyQueue {
         self.pending
             .front()
             .is_some_and(|reply| reply.request.sequence_number < self.commit_sequence_end)
+    }
+
+    #[inline]
+    pub fn take_reply_count(&mut self) -> u64 {
+        std::mem::take(&mut self.reply_count)
+    }
+
+    #[inline]
+    pub fn get_last_pending_number(&self) -> Option<u64> {
+        self.pending.back().map(|reply| reply.request.sequence_number)
+    }
+
+    /// What the reply with `sequence_number` waits for now, unless it has been released.
+    #[inline]
+    pub fn find_phase(&self, sequence_number: u64) -> Option<RequestPhase> {
+        let PendingReply { dependency, request, .. } = self.pending.front()?;
+        let is_committed = dependency.lsn <= dependency.log.commit_lsn();
+        let phase = if is_committed { RequestPhase::Confirmation } else { RequestPhase::Commit };
+        (request.sequence_number <= sequence_number).then_some(phase)
     }
 
     pub fn list_pending_writes(&self) -> Vec<CommitDependency> {

@@ -298,7 +298,7 @@ impl SessionState {
         origin: Origin,
     ) {
         let statistics = &self.worker.statistics.commands[spec.index];
-        statistics.record_call(duration);
+        statistics.durations.record(duration.as_nanos() as u64, 1);
         self.worker.statistics.add(Total::Commands, 1);
         if reply.first() == Some(&b'-') {
             statistics.failure_count.add(1);

@@ -7,6 +7,7 @@ mod idle_connections;
 mod ipv6;
 mod monitoring;
 mod next_release;
+mod request_latency;
 mod rolling_restart;
 mod secrets;
 mod upgrade;

@@ -1,17 +1,20 @@
 //! Counters for INFO and the metrics endpoint.
 
+mod durations;
+
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize};
-use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use tercet_commands::{CommandSpec, get_all_commands};
 use tercet_data::SlotTable;
 
-/// Bucket `n` counts durations below 2^n microseconds.
-pub(crate) const HISTOGRAM_BUCKET_COUNT: usize = 29;
+pub(crate) use self::durations::{
+    DurationHistogram, PhaseDurations, RequestDurations, RequestPhase,
+};
+
 /// Scripts can return arbitrary error codes.
 const MAX_ERROR_CODE_COUNT: usize = 128;
 /// Counted even after scripts have used up [`MAX_ERROR_CODE_COUNT`], because they show outages.
@@ -37,8 +40,15 @@ impl Counter {
 
     #[inline]
     pub fn add(&self, increment: u64) {
-        self.set(self.get() + increment);
+        self.set(self.get().wrapping_add(increment));
     }
+}
+
+fn add_counters<'a>(
+    sums: impl Iterator<Item = &'a Counter>,
+    counters: impl Iterator<Item = &'a Counter>,
+) {
+    sums.zip(counters).for_each(|(sum, counter)| sum.add(counter.get()));
 }
 
 #[derive(Default)]
@@ -95,39 +105,14 @@ impl TableTotals {
 #[derive(Default)]
 #[repr(C, align(64))]
 pub(crate) struct CommandStatistics {
-    pub duration_ns: Counter,
-    pub histogram: [Counter; HISTOGRAM_BUCKET_COUNT],
+    pub durations: DurationHistogram,
     pub rejection_count: Counter,
     pub failure_count: Counter,
 }
 
 impl CommandStatistics {
-    #[inline]
-    pub fn record_call(&self, duration: Duration) {
-        let duration_ns = duration.as_nanos() as u64;
-        self.duration_ns.add(duration_ns);
-        let bucket = (u64::BITS - (duration_ns / 1000).leading_zeros()) as usize;
-        self.histogram[bucket.min(HISTOGRAM_BUCKET_COUNT - 1)].add(1);
-    }
-
-    pub fn get_call_count(&self) -> u64 {
-        self.histogram.iter().map(Counter::get).sum()
-    }
-
-    /// For each non-empty bucket, its upper bound in microseconds and the calls below that.
-    pub fn collect_cumulative_buckets(&self) -> Vec<(u64, u64)> {
-        let counts = self.histogram.iter().map(Counter::get).enumerate();
-        let accumulate = |sum: &mut u64, (index, count): (usize, u64)| {
-            *sum += count;
-            Some((1 << index, *sum))
-        };
-        counts.filter(|&(_, count)| count > 0).scan(0, accumulate).collect()
-    }
-
     fn iter_counters(&self) -> impl Iterator<Item = &Counter> {
-        [&self.duration_ns, &self.rejection_count, &self.failure_count]
-            .into_iter()
-            .chain(&self.histogram)
+        self.durations.iter_counters().chain([&self.rejection_count, &self.failure_count])
     }
 }
 
@@ -173,6 +158,7 @@ impl Total {
 pub(crate) struct ThreadStatistics {
     totals: [Counter; Total::DESCRIPTIONS.len()],
     pub commands: Box<[CommandStatistics]>,
+    pub requests: RequestDurations,
     error_counts: Mutex<BTreeMap<String, u64>>,
     pub connection_count: AtomicUsize,
 }
@@ -210,6 +196,7 @@ impl Statistics {
         let create_thread_statistics = |_| ThreadStatistics {
             totals: Default::default(),
             commands: get_all_commands().iter().map(|_| CommandStatistics::default()).collect(),
+            requests: RequestDurations::default(),
             error_counts: Mutex::default(),
             connection_count: AtomicUsize::new(0),
         };
@@ -230,18 +217,24 @@ impl Statistics {
         let sum_command = |&spec: &&'static CommandSpec| {
             let mut sum = None;
             for command in self.threads.iter().map(|thread| &thread.commands[spec.index]) {
-                let is_used = command.duration_ns.get() > 0
-                    || command.histogram[0].get() > 0
-                    || command.rejection_count.get() > 0;
+                let is_used = !command.durations.is_empty() || command.rejection_count.get() > 0;
                 if is_used {
                     let sum: &CommandStatistics = sum.get_or_insert_default();
-                    let pairs = sum.iter_counters().zip(command.iter_counters());
-                    pairs.for_each(|(sum, counter)| sum.add(counter.get()));
+                    add_counters(sum.iter_counters(), command.iter_counters());
                 }
             }
             Some((spec, sum?))
         };
         get_all_commands().iter().filter_map(sum_command).collect()
+    }
+
+    /// The sums over all threads.
+    pub fn collect_requests(&self) -> RequestDurations {
+        let sum = RequestDurations::default();
+        for thread in &self.threads {
+            add_counters(sum.iter_counters(), thread.requests.iter_counters());
+        }
+        sum
     }
 
     pub fn collect_errors(&self) -> BTreeMap<String, u64> {
@@ -258,7 +251,8 @@ impl Statistics {
     pub fn reset(&self) {
         for thread in &self.threads {
             let commands = thread.commands.iter().flat_map(CommandStatistics::iter_counters);
-            commands.chain(&thread.totals).for_each(|counter| counter.set(0));
+            let counters = commands.chain(thread.requests.iter_counters()).chain(&thread.totals);
+            counters.for_each(|counter| counter.set(0));
             thread.error_counts.lock().clear();
         }
     }
