@@ -135,6 +135,8 @@ impl<F: FileSystem> Shared<F> {
 
     /// Marks the slot if `error` shows that its data is unusable. Returns whether it does.
     pub fn record_slot_error(&self, slot: Slot, generation: u64, error: &EngineError) -> bool {
+        // The flush verifies the records too, and stops the process.
+        self.is_flush_requested.fetch_or(error.is_fatal(), Ordering::Relaxed);
         let has_invalid_effects = matches!(error, EngineError::InvalidEffects { .. });
         let mut data = self.slots.lock_sections(slot);
         if data.state.generation == generation {

@@ -36,6 +36,13 @@ pub enum EngineError {
     #[error("a record of slot {slot} was damaged in memory: {source}")]
     DamagedRecord { slot: Slot, source: RecordError },
 
+    /// The file is discarded, and the operation can be retried.
+    #[error(
+        "{file_name} differs from a second computation of its contents; the machine's memory or CPU \
+         may be faulty"
+    )]
+    FailedVerification { file_name: String },
+
     /// The read can succeed later, or on another replica.
     #[error("commit_lsn {commit_lsn} of slot {slot} is less than min_lsn {min_lsn}")]
     Behind { slot: Slot, commit_lsn: Lsn, min_lsn: Lsn },

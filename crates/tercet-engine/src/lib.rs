@@ -15,6 +15,7 @@
 mod background;
 mod catalog;
 mod config;
+mod confirmation;
 mod engine;
 mod error;
 mod format;
@@ -41,6 +42,7 @@ mod witness_log;
 mod write_queue;
 
 pub use config::EngineConfig;
+pub use confirmation::ComparedState;
 pub use engine::Engine;
 pub use error::{EngineError, Result};
 pub use format::{FORMAT_VERSION, is_engine_file};

@@ -8,6 +8,7 @@ use tercet_log::durable::LogWrite;
 
 use crate::catalog::{Catalog, MANIFEST_NAME, Manifest, StoredSlot};
 use crate::config::EngineConfig;
+use crate::confirmation::Confirmation;
 use crate::engine::Shared;
 use crate::error::{EngineError, IoContext, Result};
 use crate::format::{FileKind, deserialize, serialize};
@@ -16,7 +17,7 @@ use crate::run::Run;
 use crate::slot_table::SlotTable;
 use crate::statistics::SharedU64;
 use crate::wal::{Entry, Wal, WalReader, decode_entry};
-use crate::write_queue::get_record_length;
+use crate::write_queue::{GROUP_COUNT, get_record_length};
 
 pub fn recover<F: FileSystem>(fs: Arc<F>, config: EngineConfig, salt: u64) -> Result<Shared<F>> {
     assert!(
@@ -74,6 +75,11 @@ pub fn recover<F: FileSystem>(fs: Arc<F>, config: EngineConfig, salt: u64) -> Re
     }
     replay_wal(&shared, &manifest)?;
     load_runs(&shared, &manifest)?;
+    for group_index in 0..GROUP_COUNT {
+        for data in &mut shared.slots.lock_group(group_index).slots {
+            data.confirmation = Confirmation::new(data.state.log.last_lsn);
+        }
+    }
 
     let is_orphan = |name: &&String| {
         let stem = name.strip_suffix(".tmp").unwrap_or(name);

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tercet_log::Lsn;
 use tercet_log::durable::{LogState, LogWrite};
 
+use crate::confirmation::Confirmation;
 use crate::format::read_u64;
 use crate::fs::FileSystem;
 use crate::memtable::Memtable;
@@ -92,6 +93,7 @@ pub struct SlotData<F: FileSystem> {
     pub is_corrupt: bool,
     /// The reducer rejected the slot's effects, so compaction leaves them as they are.
     pub has_invalid_effects: bool,
+    pub confirmation: Confirmation,
 }
 
 impl<F: FileSystem> SlotData<F> {
@@ -102,6 +104,7 @@ impl<F: FileSystem> SlotData<F> {
             sections: Vec::new(),
             is_corrupt: false,
             has_invalid_effects: false,
+            confirmation: Confirmation::new(0),
         }
     }
 
@@ -135,6 +138,7 @@ impl<F: FileSystem> SlotData<F> {
         self.sections.drain(..).for_each(|section| section.mark_dead());
         self.is_corrupt = false;
         self.has_invalid_effects = false;
+        self.confirmation = Confirmation::new(reset.lsn);
     }
 
     /// Adds `section` in place of the sections whose LSN range it covers, unless it is obsolete.

@@ -71,6 +71,8 @@ impl<F: FileSystem> SnapshotBuilder<F> {
             }
             previous = sort_key;
             self.writer.add_effect(effect);
+            // There is no second source. The slot is compared with a peer after its installation.
+            self.writer.expect_effect(effect);
         }
         self.current = previous.map(|SortKey { key_hash, key, member }| LastEffect {
             slot,

@@ -4,9 +4,10 @@
 //! that were already sent, and have a budget, so that overload does not multiply the work. A replica
 //! that reports overload gets a window, so that most refusals need no round trip.
 //!
-//! A second replica confirms each answer, because checksums cannot show a fault that preceded them.
-//! If they differ, the third decides. One answer suffices only if it may be the last copy: another
-//! replica lacks the key, and the third lacks it too, is down or does not answer.
+//! Checksums cannot show a fault that preceded them, so a replica says whether its slot is confirmed.
+//! If not, a second replica confirms the answer, and if they differ, the third decides. An unconfirmed
+//! answer suffices only if it may be the last copy: another replica lacks the key, and the third
+//! lacks it too, is down or does not answer.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
@@ -23,7 +24,7 @@ use tercet_log::{NodeId, REPLICA_COUNT, Time};
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(1);
 const HEDGE_LATENCY_FACTOR: u32 = 3;
-const HEDGES_PER_FETCH: f64 = 0.1;
+const HEDGES_PER_FETCH: f64 = 0.05;
 const MAX_HEDGE_BUDGET: f64 = 64.0;
 /// Twice the longest queue that a storage node admits. A replica that is this late counts as
 /// silent, so leaving it needs no budget.
@@ -53,7 +54,7 @@ pub enum FetchError {
     Fenced,
 }
 
-/// Makes a fetch compare two replicas. They answer at one LSN.
+/// Makes a fetch compare an unconfirmed answer with a second one. Replicas answer at one LSN.
 #[derive(Clone, Copy, Default)]
 pub struct Confirmation {
     /// By replica, whether it is recorded as down.
@@ -86,6 +87,8 @@ struct Link {
     distance: ReplicaDistance,
     mean_latency: Duration,
     response_time: Time,
+    /// Its last answer needed no second replica, so the next fetch asks none in advance.
+    is_confirmed: bool,
     /// The limit on `requests` after the replica last reported overload, and when that was.
     window: Option<(f32, Time)>,
     /// By request ID, which increases with the send time.
@@ -247,13 +250,14 @@ impl<T> Fetcher<T> {
         let max_age = if has_full_link { SILENCE_THRESHOLD } else { FETCH_TIMEOUT };
         if has_full_link {
             let links = replicas.iter().filter_map(|node| self.links.get(node));
-            let usable_count = links.filter(|link| link.is_usable(now, max_age)).count();
-            if usable_count <= usize::from(confirmation.is_some()) {
+            let links = links.filter(|link| link.is_usable(now, max_age));
+            let count_votes = |link: &Link| 1 + usize::from(link.is_confirmed);
+            if links.map(count_votes).sum::<usize>() <= usize::from(confirmation.is_some()) {
                 return self.complete_fetch(fetch_id, Err(FetchError::Overloaded));
             }
         }
         let mut latency = self.send_request(now, fetch_id, max_age).unwrap_or_default();
-        if confirmation.is_some() {
+        if confirmation.is_some() && !self.expects_confirmed_answer(fetch_id) {
             latency = latency
                 .max(self.send_request(now, fetch_id, SILENCE_THRESHOLD).unwrap_or_default());
         }
@@ -289,8 +293,11 @@ impl<T> Fetcher<T> {
             let latency = now.duration_since(request.send_time);
             link.mean_latency = (link.get_recent_latency(now) * 7 + latency) / 8;
             link.response_time = now;
+            link.is_confirmed = response.is_confirmed;
             return match result {
-                Fetched::Effects(chunks) => self.handle_answer(now, node, fetch_id, chunks),
+                Fetched::Effects(chunks) if !link.is_confirmed => {
+                    self.handle_answer(now, node, fetch_id, chunks)
+                }
                 // Storage confirms the load of a large key.
                 result => self.complete_fetch(fetch_id, Ok(result)),
             };
@@ -330,6 +337,15 @@ impl<T> Fetcher<T> {
 
     fn has_full_link(&self, now: Time, replicas: ReplicaSet) -> bool {
         replicas.iter().any(|node| self.links.get(node).is_some_and(|link| link.is_full(now)))
+    }
+
+    fn expects_confirmed_answer(&self, fetch_id: u64) -> bool {
+        let fetch = &self.fetches[&fetch_id];
+        fetch
+            .replicas
+            .iter()
+            .zip(fetch.attempts)
+            .any(|(node, attempt)| attempt == Attempt::Pending && self.links[node].is_confirmed)
     }
 
     fn handle_answer(&mut self, now: Time, node: NodeId, fetch_id: u64, chunks: Vec<Bytes>) {
@@ -520,12 +536,7 @@ mod tests {
                 fetcher.start_fetch(now, REPLICAS, create_operation(), None, now);
             }
             for ((_, request_id), (node, item)) in responses.extract_if(..(now, 0), |_, _| true) {
-                let response = ReadResponse {
-                    request_id,
-                    items: vec![item],
-                    is_last: true,
-                    is_disk_slow: false,
-                };
+                let response = ReadResponse::new(request_id, vec![item], true);
                 fetcher.handle_response(now, node, response);
             }
             fetcher.handle_timeout(now);
@@ -566,6 +577,29 @@ mod tests {
     fn healthy_fetches_stay_in_their_zone_and_are_not_hedged() {
         let record = run_fetches(Duration::from_secs(1), |_, _| Behavior::Answer(STEP));
         assert_eq!(record.request_counts, [10_000, 0, 0]);
+    }
+
+    #[test]
+    fn fetch_asks_two_replicas_only_after_an_unconfirmed_answer() {
+        let mut fetcher = Fetcher::default();
+        REPLICAS.into_iter().for_each(|node| fetcher.handle_connected(node, Default::default()));
+        let mut count_requests = |is_confirmed| {
+            let confirmation = Some(Confirmation::default());
+            fetcher.start_fetch(Time(0), REPLICAS, create_operation(), confirmation, ());
+            let mut request_count = 0;
+            while let Some(FetcherOutput::Send(request)) = fetcher.poll_output() {
+                request_count += 1;
+                let (slot, lsn, history) = Default::default();
+                let items = vec![ReadItem::SnapshotEnd { slot, lsn, history }];
+                let response = ReadResponse::new(request.request_id, items, true);
+                let response = ReadResponse { is_confirmed, ..response };
+                fetcher.handle_response(Time(0), request.storage_node, response);
+            }
+            assert_eq!(fetcher.next_timeout(), None);
+            request_count
+        };
+        let answers = [true, true, false, false, true, true];
+        assert_eq!(answers.map(&mut count_requests), [2, 1, 2, 2, 2, 1]);
     }
 
     #[test]
@@ -675,7 +709,7 @@ mod tests {
                     fetcher.handle_response(
                         now,
                         storage_node,
-                        ReadResponse { request_id, items, is_last: true, is_disk_slow: false },
+                        ReadResponse::new(request_id, items, true),
                     );
                 }
                 _ => {

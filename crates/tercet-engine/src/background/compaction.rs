@@ -12,7 +12,9 @@ use crate::engine::Engine;
 use crate::error::{EngineError, Result};
 use crate::fs::FileSystem;
 use crate::merge::{MergeOutput, merge_cursors};
-use crate::run::{CHECKPOINT_LEVEL, CursorPool, RunWriter, Section, SectionHeader};
+use crate::run::{
+    CHECKPOINT_LEVEL, CursorPool, MAX_RETAINED_BYTES, RunWriter, Section, SectionHeader,
+};
 use crate::selection::Selection;
 use crate::statistics::SharedU64;
 
@@ -68,6 +70,7 @@ impl<F: FileSystem> Engine<F> {
         };
         let mut output = RunOutput { writer: RunWriter::create(shared)?, pace, size };
         let mut pool = CursorPool::default();
+        pool.is_rereading = true;
         for task in &step.tasks {
             step_guard.start_task(sum_disk_bytes(&task.inputs));
             pool.max_readahead_bytes = shared.get_transfer_bytes();
@@ -173,16 +176,41 @@ fn fold_keys<F: FileSystem>(
     Ok(())
 }
 
-fn iterate_large_hashes<F: FileSystem>(sections: &[Section<F>]) -> impl Iterator<Item = u64> {
+fn iterate_large_hashes<F: FileSystem>(
+    sections: &[Section<F>],
+) -> impl Iterator<Item = u64> + Clone {
     sections.iter().flat_map(|section| &section.contents().large_keys).map(|key| key.hash)
 }
 
+/// Merges twice, so that the writer can verify its output. It does so in parts of which `pool`
+/// retains the blocks, so only a key of several megabytes is read twice.
 fn merge_range<F: FileSystem>(
     sections: &[Section<F>],
     range: HashRange,
     is_complete: bool,
     pool: &mut CursorPool,
     output: &mut RunOutput<'_, F>,
+) -> Result<()> {
+    let part_count = (2 * sum_disk_bytes(sections)).div_ceil(MAX_RETAINED_BYTES as u64).max(1);
+    let mut first = range.first;
+    loop {
+        let last = range.last.min(first.saturating_add(u64::MAX / part_count));
+        let part = HashRange { first, last };
+        merge_part(sections, part, is_complete, pool, output)?;
+        merge_part(sections, part, is_complete, pool, &mut ExpectedOutput(&mut output.writer))?;
+        if last == range.last {
+            return Ok(());
+        }
+        first = last + 1;
+    }
+}
+
+fn merge_part<F: FileSystem>(
+    sections: &[Section<F>],
+    range: HashRange,
+    is_complete: bool,
+    pool: &mut CursorPool,
+    output: &mut impl MergeOutput,
 ) -> Result<()> {
     let selection = Selection::Range(range);
     let open_cursor = |section: &Section<F>| pool.open(section.clone(), selection);
@@ -226,5 +254,19 @@ impl<F: FileSystem> MergeOutput for RunOutput<'_, F> {
             (self.pace)(byte_count);
         };
         self.writer.write_pending(pace).map(ControlFlow::Continue)
+    }
+}
+
+struct ExpectedOutput<'a, F: FileSystem>(&'a mut RunWriter<F>);
+
+impl<F: FileSystem> MergeOutput for ExpectedOutput<'_, F> {
+    #[inline]
+    fn add_effect(&mut self, effect: Effect<'_>) {
+        self.0.expect_effect(effect);
+    }
+
+    #[inline]
+    fn drain(&mut self) -> Result<ControlFlow<()>> {
+        Ok(ControlFlow::Continue(()))
     }
 }

@@ -64,13 +64,15 @@ impl<'a, F: FileSystem> FlushInput<'a, F> {
         writer: &mut RunWriter<F>,
         pace: &mut dyn FnMut(usize),
     ) -> Result<StoredSlot> {
+        let has_section = self.count_committed_records() > 0;
+        let result = has_section.then(|| write_section(&self, writer, pace));
         // The files that replace these records get new checksums, which would hide any damage.
         for record in &self.records {
             let slot = self.stored.slot;
             Record::parse(record).map_err(|source| EngineError::DamagedRecord { slot, source })?;
         }
-        if self.count_committed_records() > 0 {
-            match write_section(&self, writer, pace) {
+        if let Some(result) = result {
+            match result {
                 Ok(()) => {
                     self.records.drain(..self.count_committed_records());
                     self.stored.flushed_lsn = self.stored.state.log.commit_lsn;
@@ -95,9 +97,13 @@ fn write_section<F: FileSystem>(
     let last_lsn = state.log.commit_lsn;
     let convert_error = |error| EngineError::invalid_effects(slot, error);
     let records = &input.records[..input.count_committed_records()];
-    let mut sorted = SortedEffects::from_records(records).map_err(convert_error)?;
+    let sort_effects = || {
+        let mut sorted = SortedEffects::from_records(records).map_err(convert_error)?;
+        sorted.is_complete |= !input.has_sections;
+        Ok(sorted)
+    };
+    let sorted = sort_effects()?;
     let supersedes_sections = sorted.is_complete && input.has_sections;
-    sorted.is_complete |= !input.has_sections;
     let mut header = SectionHeader {
         slot,
         generation: state.generation,
@@ -131,6 +137,7 @@ fn write_section<F: FileSystem>(
     });
     write_result?;
     reduce_result.map_err(convert_error)?;
+    sort_effects()?.reduce(&mut |effect| writer.expect_effect(effect)).map_err(convert_error)?;
     if supersedes_sections || !writer.is_section_empty() {
         writer.finish_section(header);
     }

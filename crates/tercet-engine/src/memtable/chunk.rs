@@ -3,10 +3,28 @@ use std::sync::OnceLock;
 
 use bytes::Bytes;
 use tercet_data::effect::{Effect, EffectClass, EffectError, decode_effects};
-use tercet_log::{Lsn, Record};
+use tercet_log::{Lsn, Record, RecordError, Slot};
+use xxhash_rust::xxh3::xxh3_64;
 
+use crate::error::EngineError;
 use crate::format::read_u32;
 use crate::selection::{IndexKey, Selection};
+
+#[derive(Clone, Debug, thiserror::Error)]
+#[error(transparent)]
+pub enum ChunkError {
+    InvalidEffects(#[from] EffectError),
+    Damaged(#[from] RecordError),
+}
+
+impl ChunkError {
+    pub fn into_engine_error(self, slot: Slot) -> EngineError {
+        match self {
+            Self::InvalidEffects(error) => EngineError::invalid_effects(slot, error),
+            Self::Damaged(source) => EngineError::DamagedRecord { slot, source },
+        }
+    }
+}
 
 /// Immutable, consecutive, encoded records of one slot.
 pub struct Chunk {
@@ -14,26 +32,37 @@ pub struct Chunk {
     pub base_lsn: Lsn,
     pub last_lsn: Lsn,
     records: Bytes,
-    index: OnceLock<Result<ChunkIndex, EffectError>>,
+    index: OnceLock<Result<ChunkIndex, ChunkError>>,
 }
 
 /// Effect offsets, built by the first read that selects a part of the slot.
 #[derive(Default)]
 pub struct ChunkIndex {
-    /// The sort key, offset and length of each effect.
-    entries: Vec<(IndexKey, u32, u32)>,
-    clear_offsets: Vec<u32>,
+    entries: Vec<(IndexKey, EffectHandle)>,
+    clears: Vec<EffectHandle>,
+}
+
+#[derive(Clone, Copy)]
+pub struct EffectHandle {
+    offset: u32,
+    pub length: u32,
+    /// Verifying the record's own checksum would mean reading all of its other effects.
+    checksum: u32,
+}
+
+fn compute_effect_checksum(encoded: &[u8]) -> u32 {
+    xxh3_64(encoded) as u32
 }
 
 impl ChunkIndex {
-    fn find_range(&self, range: RangeInclusive<IndexKey>) -> impl Iterator<Item = (u32, u32)> {
+    fn find_range(&self, range: RangeInclusive<IndexKey>) -> impl Iterator<Item = EffectHandle> {
         let start = self.entries.partition_point(|(key, ..)| key < range.start());
         let entries = self.entries[start..].iter().take_while(move |(key, ..)| key <= range.end());
-        entries.map(|&(_, offset, length)| (offset, length))
+        entries.map(|&(_, handle)| handle)
     }
 
-    /// The offset and length of at least the effects of `selection`.
-    pub fn find_effects(&self, selection: Selection<'_>) -> impl Iterator<Item = (u32, u32)> {
+    /// At least the effects of `selection`.
+    pub fn find_effects(&self, selection: Selection<'_>) -> impl Iterator<Item = EffectHandle> {
         let (keys, members) = (selection.key_range(), selection.member_range());
         let key_level = IndexKey::new(keys.first, 0);
         let key_level_effects = (members.first > 0).then(|| self.find_range(key_level..=key_level));
@@ -85,16 +114,16 @@ impl Chunk {
         offset + read_record_length(&self.records[offset..])
     }
 
-    /// Visits each effect of the records up to `last_lsn`, with its offset.
+    /// Verifies the records up to `last_lsn`, and visits each of their effects with its offset.
     #[inline]
     pub fn visit_all<'a>(
         &'a self,
         last_lsn: Lsn,
         mut visit: impl FnMut(Effect<'a>, u32),
-    ) -> Result<(), EffectError> {
+    ) -> Result<(), ChunkError> {
         let mut offset = 0;
         for _ in self.base_lsn..last_lsn.min(self.last_lsn) {
-            let record_end = self.get_record_end(offset);
+            let record_end = offset + Record::parse(&self.records[offset..])?.1;
             offset += Record::HEADER_LENGTH;
             while offset < record_end {
                 let effect = Effect::decode(&self.records[offset..record_end])?;
@@ -111,14 +140,16 @@ impl Chunk {
         last_lsn: Lsn,
         selection: Selection<'_>,
         mut visit: impl FnMut(Effect<'a>, u32),
-    ) -> Result<(), EffectError> {
-        let index = self.get_index()?;
-        let offsets = index.find_effects(selection).map(|(offset, _)| offset);
-        let end = self.find_end(last_lsn);
-        for offset in offsets.chain(index.clear_offsets.iter().copied()) {
-            if (offset as usize) < end {
-                visit(Effect::decode(&self.records[offset as usize..])?, offset);
+    ) -> Result<(), ChunkError> {
+        let (index, end) = (self.get_index()?, self.find_end(last_lsn));
+        let handles = index.find_effects(selection).chain(index.clears.iter().copied());
+        for handle in handles.filter(|handle| (handle.offset as usize) < end) {
+            let encoded = &self.records[handle.offset as usize..][..handle.length as usize];
+            let (expected, actual) = (handle.checksum, compute_effect_checksum(encoded));
+            if actual != expected {
+                return Err(RecordError::ChecksumMismatch { expected, actual }.into());
             }
+            visit(Effect::decode(encoded)?, handle.offset);
         }
         Ok(())
     }
@@ -139,22 +170,22 @@ impl Chunk {
         self.index.get()?.as_ref().ok()
     }
 
-    pub fn get_index(&self) -> Result<&ChunkIndex, EffectError> {
-        self.index.get_or_init(|| self.build_index()).as_ref().map_err(|error| *error)
+    pub fn get_index(&self) -> Result<&ChunkIndex, ChunkError> {
+        self.index.get_or_init(|| self.build_index()).as_ref().map_err(ChunkError::clone)
     }
 
-    fn build_index(&self) -> Result<ChunkIndex, EffectError> {
+    fn build_index(&self) -> Result<ChunkIndex, ChunkError> {
         let mut index = ChunkIndex::default();
         index.entries.reserve((self.last_lsn - self.base_lsn) as usize);
-        self.visit_all(self.last_lsn, |effect, offset| match effect.class() {
-            EffectClass::Clear => index.clear_offsets.push(offset),
-            _ => index.entries.push((
-                IndexKey::from_effect(&effect),
-                offset,
-                effect.encoded.len() as u32,
-            )),
+        self.visit_all(self.last_lsn, |effect, offset| {
+            let checksum = compute_effect_checksum(effect.encoded);
+            let handle = EffectHandle { offset, length: effect.encoded.len() as u32, checksum };
+            match effect.class() {
+                EffectClass::Clear => index.clears.push(handle),
+                _ => index.entries.push((IndexKey::from_effect(&effect), handle)),
+            }
         })?;
-        index.entries.sort_unstable();
+        index.entries.sort_unstable_by_key(|&(key, handle)| (key, handle.offset));
         Ok(index)
     }
 }

@@ -24,7 +24,7 @@ impl MemtableSnapshot {
         };
         (self.chunks.iter().filter_map(|chunk| chunk.find_index()))
             .flat_map(|index| index.find_effects(selection))
-            .try_fold(remaining_bytes, |bytes, (_, length)| bytes.checked_sub(length.into()))
+            .try_fold(remaining_bytes, |bytes, handle| bytes.checked_sub(handle.length.into()))
             .is_some()
     }
 

@@ -8,6 +8,7 @@ use tercet_data::effect::{
 use tercet_log::{Lsn, Record};
 
 use super::MemtableSnapshot;
+use super::chunk::ChunkError;
 use crate::selection::{IndexKey, Selection};
 
 const MAX_PREFETCHED_BYTES: usize = 512;
@@ -75,7 +76,7 @@ impl MemtableSnapshot {
         &'a self,
         last_lsn: Lsn,
         selection: Selection<'_>,
-    ) -> Result<SortedEffects<'a>, EffectError> {
+    ) -> Result<SortedEffects<'a>, ChunkError> {
         self.sort_effects_while(last_lsn, selection, &mut || true)
     }
 
@@ -85,7 +86,7 @@ impl MemtableSnapshot {
         last_lsn: Lsn,
         selection: Selection<'_>,
         should_continue: &mut dyn FnMut() -> bool,
-    ) -> Result<SortedEffects<'a>, EffectError> {
+    ) -> Result<SortedEffects<'a>, ChunkError> {
         let is_single_key = matches!(selection, Selection::Key { .. });
         let mut entries = Vec::new();
         // The newest effect that supersedes the whole selection.

@@ -50,6 +50,7 @@ pub struct Fetch<F: FileSystem> {
     max_key_bytes: Option<u64>,
     max_bytes: u64,
     lsn: Lsn,
+    is_confirmed: bool,
     history: EpochHistory,
     unflushed_effects: Vec<u8>,
     /// Newest first, and within a section the members before the key-level effects.
@@ -90,6 +91,7 @@ impl<F: FileSystem> Engine<F> {
             max_key_bytes: request.max_key_bytes,
             max_bytes,
             lsn: snapshot.lsn,
+            is_confirmed: snapshot.is_confirmed,
             history: snapshot.history,
             unflushed_effects,
             parts,
@@ -205,6 +207,11 @@ impl<F: FileSystem> Fetch<F> {
             section.run.visit_effects(bytes.get(offsets)?, extent.start, scratch, add_effect)
         });
         self.has_failed |= result.is_none() || is_padded;
+    }
+
+    /// Whether the result needs no comparison with another replica.
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed
     }
 
     /// Valid after `poll_read` has returned `None`.

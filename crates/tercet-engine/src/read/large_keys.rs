@@ -10,7 +10,7 @@ use tercet_log::message::ReadItem;
 use super::output::ItemOutput;
 use super::scan::WholeSnapshot;
 use super::{ScanRequest, Scanner};
-use crate::error::{EngineError, Result};
+use crate::error::Result;
 use crate::fs::FileSystem;
 use crate::run::{FilterEntry, KeyContent};
 use crate::selection::Selection;
@@ -156,7 +156,7 @@ fn estimate_unflushed_bytes<F: FileSystem>(
     let member_range = HashRange { first: 0, last: u64::MAX / MEMBER_SAMPLING_FACTOR };
     let sorted = (snapshot.memtable)
         .sort_effects(snapshot.lsn, Selection::Key { key_hash, key, member_range })
-        .map_err(|error| EngineError::invalid_effects(snapshot.slot, error))?;
+        .map_err(|error| error.into_engine_error(snapshot.slot))?;
     let (mut key_level_bytes, mut member_bytes, mut member_count) = (0, 0, 0);
     let mut previous_member = None;
     for effect in sorted.iterate_effects().filter(|effect| effect.opcode != Opcode::Delete) {

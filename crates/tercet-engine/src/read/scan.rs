@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use tercet_data::effect::{Effect, EffectClass, EffectEncoder};
 use tercet_log::message::ReadItem;
-use tercet_log::{EpochHistory, Lsn, Slot};
+use tercet_log::{EpochHistory, HashRange, Lsn, Slot};
 
 use super::output::ItemOutput;
 use crate::engine::Engine;
@@ -39,20 +39,21 @@ pub struct Scanner<F: FileSystem> {
 }
 
 /// A slot's committed state at one LSN.
-pub(super) struct SlotSnapshot<S> {
+pub(crate) struct SlotSnapshot<S> {
     pub slot: Slot,
     pub generation: u64,
     pub lsn: Lsn,
+    pub is_confirmed: bool,
     pub history: EpochHistory,
     pub memtable: MemtableSnapshot,
     /// The sections, or what the reader needs of them.
     pub sections: S,
 }
 
-pub(super) type WholeSnapshot<F> = SlotSnapshot<Vec<Section<F>>>;
+pub(crate) type WholeSnapshot<F> = SlotSnapshot<Vec<Section<F>>>;
 
 /// Pins the state that [`Scanner::scan_snapshot`] reads.
-pub struct ScanSnapshot<F: FileSystem>(WholeSnapshot<F>);
+pub struct ScanSnapshot<F: FileSystem>(pub(crate) WholeSnapshot<F>);
 
 impl<F: FileSystem> ScanSnapshot<F> {
     pub fn lsn(&self) -> Lsn {
@@ -87,6 +88,7 @@ impl<F: FileSystem> Engine<F> {
             slot,
             generation: data.state.generation,
             lsn,
+            is_confirmed: data.confirmation.covers_lsn(lsn),
             history,
             memtable: data.memtable.create_snapshot(),
             sections: select_sections(data.sections()),
@@ -124,6 +126,36 @@ impl<F: FileSystem> Scanner<F> {
         Ok(())
     }
 
+    /// Returns the hash and the name of a key of `key_range` in the newest source that has one. The
+    /// blocks that it reads are kept for a scan of that key.
+    pub fn find_newest_key(
+        &mut self,
+        ScanSnapshot(snapshot): &ScanSnapshot<F>,
+        key_range: HashRange,
+    ) -> Result<Option<(u64, Vec<u8>)>> {
+        let selection = Selection::Range(key_range);
+        let copy_key = |effect: Effect<'_>| {
+            key_range.contains(effect.key_hash).then(|| (effect.key_hash, effect.key.to_vec()))
+        };
+        let mut find_key = || {
+            let sorted = (snapshot.memtable.sort_effects(snapshot.lsn, selection))
+                .map_err(|error| error.into_engine_error(snapshot.slot))?;
+            let mut key = sorted.iterate_effects().find_map(copy_key);
+            let mut sections = snapshot.sections.iter().rev().filter(|_| !sorted.is_complete);
+            while key.is_none()
+                && let Some(section) = sections.next()
+            {
+                let cursor = self.pool.open(section.clone(), selection)?;
+                key = cursor.head().and_then(|_| copy_key(cursor.effect()));
+                self.pool.release(cursor);
+            }
+            Ok(key)
+        };
+        find_key().inspect_err(|error| {
+            self.engine.shared.record_slot_error(snapshot.slot, snapshot.generation, error);
+        })
+    }
+
     pub(super) fn read_snapshot(
         &mut self,
         snapshot: &WholeSnapshot<F>,
@@ -151,7 +183,7 @@ impl<F: FileSystem> Scanner<F> {
         };
         let mut sorted = (snapshot.memtable)
             .sort_effects_while(snapshot.lsn, selection, &mut should_continue)
-            .map_err(convert_error)?;
+            .map_err(|error| error.into_engine_error(snapshot.slot))?;
         sorted.is_complete |= snapshot.sections.is_empty();
         let (is_complete, max_key_bytes) = (sorted.is_complete, output.get_whole_key_limit());
         if is_complete && output.max_key_bytes.is_none() {

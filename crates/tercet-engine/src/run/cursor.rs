@@ -6,7 +6,7 @@ use tercet_data::effect::{Effect, Opcode};
 use tercet_log::HashRange;
 
 use super::block::decode_block;
-use super::file::MIN_READAHEAD_BYTES;
+use super::file::{MAX_RETAINED_BYTES, MIN_READAHEAD_BYTES};
 use super::{LargeKey, ReadBuffer, Section};
 use crate::error::Result;
 use crate::fs::FileSystem;
@@ -31,6 +31,8 @@ pub struct CursorPool {
     buffers: VecDeque<(u64, Buffers)>,
     /// The most bytes that one read adds to the required ones.
     pub max_readahead_bytes: usize,
+    /// The reader goes through whole sections, and opens each selection twice.
+    pub is_rereading: bool,
     pub pacer: Pacer,
 }
 
@@ -61,7 +63,8 @@ impl CursorPool {
             if selection.member_range() == HashRange::ALL { MIN_READAHEAD_BYTES } else { 0 };
         buffers.direct.max_readahead_bytes = self.max_readahead_bytes;
         buffers.direct.readahead_end =
-            if selection == Selection::ALL { u64::MAX } else { extent.end };
+            if selection == Selection::ALL || self.is_rereading { u64::MAX } else { extent.end };
+        buffers.direct.retained_start = if self.is_rereading { extent.start } else { u64::MAX };
         let mut cursor = Cursor {
             is_complete: section.base_lsn == 0,
             next_block_offset: extent.start,
@@ -79,7 +82,8 @@ impl CursorPool {
         let Cursor { section: Some(section), buffers, .. } = cursor else { return };
         // Buffers that grew for one large value are not kept.
         let capacity = buffers.block.capacity().max(buffers.direct.capacity());
-        if capacity <= buffers.direct.max_readahead_bytes + MAX_POOLED_BLOCK_BYTES {
+        let retained_bytes = if self.is_rereading { 2 * MAX_RETAINED_BYTES } else { 0 };
+        if capacity <= self.max_readahead_bytes + MAX_POOLED_BLOCK_BYTES + retained_bytes {
             self.buffers.push_back((section.run.id, buffers));
         }
     }

@@ -23,6 +23,7 @@ use crate::statistics::{Counters, SharedU64};
 const MAGIC: [u8; 4] = *b"TCTR";
 pub const FOOTER_LENGTH: usize = 24;
 pub const MIN_READAHEAD_BYTES: usize = 32 << 10;
+pub const MAX_RETAINED_BYTES: usize = 4 << 20;
 const DEFAULT_MAX_READAHEAD_BYTES: usize = 128 << 10;
 
 pub type Directory = Vec<(SectionHeader, SectionContents)>;
@@ -46,6 +47,8 @@ pub struct ReadBuffer {
     pub max_readahead_bytes: usize,
     /// Readahead stops at this offset.
     pub readahead_end: u64,
+    /// The bytes from this offset on stay in the buffer, while they fit in `MAX_RETAINED_BYTES`.
+    pub retained_start: u64,
     pub pacer: Pacer,
 }
 
@@ -57,6 +60,7 @@ impl Default for ReadBuffer {
             min_readahead_bytes: MIN_READAHEAD_BYTES,
             max_readahead_bytes: DEFAULT_MAX_READAHEAD_BYTES,
             readahead_end: u64::MAX,
+            retained_start: u64::MAX,
             pacer: Pacer::default(),
         }
     }
@@ -131,6 +135,11 @@ impl<F: FileSystem> Run<F> {
     /// The memory that the directory and the index take.
     pub fn get_memory_bytes(&self) -> u64 {
         (self.index.len() + size_of_val(&self.directory[..])) as u64
+    }
+
+    /// A run whose index was unreadable is searched without one.
+    pub(super) fn has_index(&self, expected: &[u8]) -> bool {
+        self.index.is_empty() || *self.index == *expected
     }
 
     #[inline]
@@ -263,7 +272,12 @@ impl<F: FileSystem> Run<F> {
     /// Reads at least `required`, except for the pages of it that `buffer` already holds.
     fn fill_buffer(&self, required: Range<u64>, buffer: &mut ReadBuffer) -> Result<()> {
         let previous = std::mem::take(&mut buffer.range);
-        let start = required.start - required.start % PAGE_SIZE as u64;
+        let retained_start = buffer.retained_start;
+        let is_retained = previous.contains(&retained_start)
+            && (retained_start..=previous.end).contains(&required.start)
+            && required.end - retained_start <= MAX_RETAINED_BYTES as u64;
+        let start = if is_retained { retained_start } else { required.start };
+        let start = start - start % PAGE_SIZE as u64;
         let is_sequential = (previous.start..=previous.end).contains(&start);
         let previous = if is_sequential { previous } else { start..start };
         let retained = (start - previous.start) as usize..(previous.end - previous.start) as usize;
@@ -274,10 +288,11 @@ impl<F: FileSystem> Run<F> {
         let length = (end - start) as usize;
         if buffer.bytes.len() < length {
             // The margin holds the retained part of later blocks.
-            let mut bytes = AlignedBuffer::new(length + MIN_READAHEAD_BYTES);
+            let margin = retained.len().clamp(MIN_READAHEAD_BYTES, MAX_RETAINED_BYTES / 4);
+            let mut bytes = AlignedBuffer::new(length + margin);
             bytes[..retained.len()].copy_from_slice(&buffer.bytes[retained.clone()]);
             buffer.bytes = bytes;
-        } else {
+        } else if retained.start > 0 {
             buffer.bytes.copy_within(retained.clone(), 0);
         }
         let target = &mut buffer.bytes[retained.len()..length];

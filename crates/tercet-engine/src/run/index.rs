@@ -62,7 +62,7 @@ impl Fences<'_> {
 }
 
 /// What the directory holds of a key that spans many blocks, in this section or in an older one.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LargeKey {
     pub hash: u64,
     /// The uncompressed size of the key's effects in the section, or 0 for a delete.

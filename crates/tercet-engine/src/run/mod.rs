@@ -10,13 +10,14 @@ mod filter;
 mod format_1;
 mod index;
 mod section_builder;
+mod verifier;
 mod writer;
 
 use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 pub use cursor::{Cursor, CursorPool};
-pub use file::{ReadBuffer, Run};
+pub use file::{MAX_RETAINED_BYTES, ReadBuffer, Run};
 pub use filter::{FilterEntry, KeyContent};
 use index::Fences;
 pub use index::LargeKey;
@@ -49,7 +50,7 @@ fn convert_range(range: Range<usize>) -> Range<u32> {
 }
 
 /// What a section represents: the reduced effects of one slot's records in an LSN range.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SectionHeader {
     pub slot: Slot,
     pub generation: u64,
@@ -64,7 +65,7 @@ pub struct SectionHeader {
 }
 
 /// Where a section's blocks are, and statistics of their effects.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SectionContents {
     pub data_offset: u64,
     pub data_length: u64,

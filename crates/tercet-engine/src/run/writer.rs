@@ -5,15 +5,17 @@ use tercet_data::effect::Effect;
 use super::block::{Compressor, HEADER_LENGTH, encode_block};
 use super::file::{Directory, FOOTER_LENGTH, encode_footer};
 use super::section_builder::SectionBuilder;
+use super::verifier::RunVerifier;
 use super::{BlockHandle, Run, SectionHeader};
 use crate::engine::Shared;
-use crate::error::{IoContext, Result};
+use crate::error::{EngineError, IoContext, Result};
 use crate::format::{FileKind, serialize};
 use crate::fs::{AlignedBuffer, File, FileSystem, PAGE_SIZE};
 
 /// Builds one run file. Dropping an unfinished writer removes the file.
 ///
-/// `add_effect` only buffers; the caller alternates it with `write_pending`.
+/// `add_effect` only buffers; the caller alternates it with `write_pending`. It also passes each
+/// section's effects to `expect_effect`, or else `finish` fails.
 pub struct RunWriter<F: FileSystem> {
     shared: Arc<Shared<F>>,
     id: u64,
@@ -30,6 +32,7 @@ pub struct RunWriter<F: FileSystem> {
     index: Vec<u8>,
     section: SectionBuilder,
     block: Vec<u8>,
+    verifier: RunVerifier,
 }
 
 /// A growable buffer that direct writes can use without a copy.
@@ -71,6 +74,7 @@ impl<F: FileSystem> RunWriter<F> {
             index: Vec::new(),
             section: SectionBuilder::new(shared.config.block_bytes),
             block: Vec::new(),
+            verifier: RunVerifier::new(shared.config.block_bytes),
         })
     }
 
@@ -86,8 +90,9 @@ impl<F: FileSystem> RunWriter<F> {
         self.directory.len()
     }
 
+    /// Whether no effect was added or expected.
     pub fn is_section_empty(&self) -> bool {
-        self.section.is_empty()
+        self.section.is_empty() && self.verifier.has_expected_effects()
     }
 
     pub fn end_offset(&self) -> u64 {
@@ -99,11 +104,13 @@ impl<F: FileSystem> RunWriter<F> {
     pub fn start_section(&mut self, is_complete: bool) {
         self.block.clear();
         self.section.reset(self.end_offset(), is_complete);
+        self.verifier.start_section(self.end_offset(), is_complete);
     }
 
     /// Makes the current section's directory entry describe these keys, however small their effects.
-    pub fn track_keys(&mut self, key_hashes: impl Iterator<Item = u64>) {
-        self.section.track_keys(key_hashes);
+    pub fn track_keys(&mut self, key_hashes: impl Iterator<Item = u64> + Clone) {
+        self.section.track_keys(key_hashes.clone());
+        self.verifier.section.track_keys(key_hashes);
     }
 
     /// Adds the current section's next effect in storage order.
@@ -116,6 +123,12 @@ impl<F: FileSystem> RunWriter<F> {
         self.block.extend_from_slice(effect.encoded);
     }
 
+    /// Adds the current section's next effect as a second computation gives it.
+    #[inline]
+    pub fn expect_effect(&mut self, effect: Effect<'_>) {
+        self.verifier.expect_effect(effect);
+    }
+
     fn finish_block(&mut self, next_key_hash: Option<u64>) {
         if self.block.is_empty() {
             return;
@@ -124,6 +137,7 @@ impl<F: FileSystem> RunWriter<F> {
         let stored = self.compressor.compress(&self.block);
         let output = self.pending.add_bytes(HEADER_LENGTH + stored.len());
         encode_block(stored, self.block.len(), self.id, offset, output);
+        self.verifier.add_block(output, self.id, offset, next_key_hash);
         self.section.add_block(&self.block, self.end_offset(), next_key_hash);
         self.block.clear();
     }
@@ -134,6 +148,7 @@ impl<F: FileSystem> RunWriter<F> {
         let contents = self.section.finish(&mut self.index);
         let data_length = contents.data_length;
         self.directory.push((header, contents));
+        self.verifier.finish_section(header);
         data_length
     }
 
@@ -181,6 +196,9 @@ impl<F: FileSystem> RunWriter<F> {
         self.file.sync().sync_context(&self.name)?;
         self.shared.fs.sync_directory().sync_context(&self.name)?;
         let run = Run::open(&*self.shared.fs, self.id, self.shared.counters.clone())?;
+        if !self.verifier.accepts_run(&run) {
+            return Err(EngineError::FailedVerification { file_name: self.name.clone() });
+        }
         self.is_finished = true;
         Ok(run)
     }
@@ -190,6 +208,52 @@ impl<F: FileSystem> Drop for RunWriter<F> {
     fn drop(&mut self) {
         if !self.is_finished {
             self.shared.remove_obsolete_file(&self.name);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tercet_data::effect::EffectEncoder;
+
+    use super::*;
+    use crate::fs::LocalFileSystem;
+    use crate::{Engine, EngineConfig};
+
+    type Fault = fn(&mut RunWriter<LocalFileSystem>);
+
+    /// Writes a section of one string. `faults` strike before and after it is finished.
+    fn write_run(expected_value: &[u8], faults: [Fault; 2]) -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        let fs = LocalFileSystem::new(&directory).unwrap();
+        let (engine, _) = Engine::open(fs, EngineConfig::minimal(), 1).unwrap();
+        let mut writer = RunWriter::create(&engine.shared)?;
+        let [added, expected] = [b"value", expected_value].map(|value| {
+            let mut effect = Vec::new();
+            EffectEncoder::new(&mut effect, 1, b"key").put_string(value, None);
+            effect
+        });
+        writer.start_section(false);
+        writer.add_effect(Effect::decode(&added).unwrap());
+        writer.expect_effect(Effect::decode(&expected).unwrap());
+        faults[0](&mut writer);
+        writer.finish_section(SectionHeader::default());
+        faults[1](&mut writer);
+        writer.finish(&mut |_| {}).map(drop)
+    }
+
+    #[test]
+    fn fault_that_precedes_a_checksum_fails_the_run() {
+        let none: Fault = |_| {};
+        write_run(b"value", [none, none]).unwrap();
+        let results = [
+            write_run(b"other", [none, none]),
+            write_run(b"value", [|writer| *writer.block.last_mut().unwrap() ^= 1, none]),
+            write_run(b"value", [none, |writer| *writer.index.last_mut().unwrap() ^= 1]),
+            write_run(b"value", [none, |writer| writer.directory[0].0.slot ^= 1]),
+        ];
+        for (index, result) in results.iter().enumerate() {
+            assert!(matches!(result, Err(EngineError::FailedVerification { .. })), "case {index}");
         }
     }
 }

@@ -1,4 +1,5 @@
 mod compatibility;
+mod confirmation;
 mod faults;
 mod following;
 mod histories;

@@ -80,7 +80,8 @@ pub enum ReadOperation {
     PublishHotKeys { lists: Vec<HotKeyList> },
     /// Answered from memory, with `HotKeys` for each slot that has a list.
     ListHotKeys { slots: Vec<Slot> },
-    /// Like `Scan`, with a hash range for each target. A slot may occur several times.
+    /// Like `Scan`, with a hash range for each target. A slot may occur several times. If a range has
+    /// several keys, all but the most recently written one may be omitted.
     ScanRanges { targets: Vec<(ReadTarget, HashRange)>, max_key_bytes: Option<u64> },
     /// Like `ReadDigests`, for the keys of a `ScanRanges`.
     ReadRangeDigests { positions: Vec<(Slot, LogPosition, HashRange)>, max_key_bytes: Option<u64> },
@@ -146,6 +147,15 @@ pub struct ReadResponse {
     pub is_last: bool,
     /// The stream's last disk reads were slow, so another replica may serve it sooner.
     pub is_disk_slow: bool,
+    /// The answer to a bounded fetch needs no second replica, because this one has compared the
+    /// slot with a peer, or has built it from its owners' records alone.
+    pub is_confirmed: bool,
+}
+
+impl ReadResponse {
+    pub fn new(request_id: u64, items: Vec<ReadItem>, is_last: bool) -> Self {
+        Self { request_id, items, is_last, is_disk_slow: false, is_confirmed: false }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -55,12 +55,7 @@ fn keep_fatal_error<T>(result: Result<T>) -> Result<()> {
 fn send_items_separately(context: &mut Context, socket: Socket, mut response: ReadResponse) {
     let split_count = response.items.len().saturating_sub(1);
     for item in response.items.drain(..split_count) {
-        let part = ReadResponse {
-            request_id: response.request_id,
-            items: vec![item],
-            is_last: false,
-            is_disk_slow: false,
-        };
+        let part = ReadResponse::new(response.request_id, vec![item], false);
         context.send(socket, Packet::ReadResponse(part));
     }
     context.send(socket, Packet::ReadResponse(response));

@@ -29,6 +29,7 @@ pub use copy::CopyReceiver;
 pub use digest::SlotDigest;
 pub use fragments::{FragmentAssembler, FragmentError};
 use parking_lot::{Mutex, MutexGuard};
+pub use read::finish_fetch;
 pub use recovery::RecoveredDisk;
 use tercet_cluster::{StorageReport, Topology};
 use tercet_data::KeyHasher;

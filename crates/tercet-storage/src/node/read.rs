@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use tercet_engine::fs::FileSystem;
-use tercet_engine::{Fetch, Pacer, ScanRequest, Scanner, Selection};
+use tercet_engine::{Fetch, Pacer, ScanRequest, ScanSnapshot, Scanner, Selection};
 use tercet_log::message::{
     ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadSelection, ReadTarget,
     RejectionReason,
@@ -13,7 +13,14 @@ use tercet_log::replica::Replica;
 use tercet_log::{HashRange, LogPosition, Lsn, NodeId, Record, RecordBatch, Slot, Time};
 
 use super::response_writer::ResponseWriter;
+use super::verified_scan::Purpose;
 use super::{PeerReader, StorageNode};
+
+/// Returns `None` if the request needs [`StorageNode::serve_paced_read`].
+pub fn finish_fetch<F: FileSystem>(fetch: Fetch<F>, request_id: u64) -> Option<ReadResponse> {
+    let is_confirmed = fetch.is_confirmed();
+    Some(ReadResponse { is_confirmed, ..ReadResponse::new(request_id, fetch.finish()?, true) })
+}
 
 impl<F: FileSystem> StorageNode<F> {
     /// Answers `request`, blocking on the disk and in `send`, which can cancel the rest.
@@ -24,13 +31,8 @@ impl<F: FileSystem> StorageNode<F> {
     ) {
         if let Some(Ok(Some(mut fetch))) = self.start_fetches([request]).pop() {
             fetch.read_blocking();
-            if let Some(items) = fetch.finish() {
-                _ = send(ReadResponse {
-                    request_id: request.request_id,
-                    items,
-                    is_last: true,
-                    is_disk_slow: false,
-                });
+            if let Some(response) = finish_fetch(fetch, request.request_id) {
+                _ = send(response);
                 return;
             }
         }
@@ -67,7 +69,7 @@ impl<F: FileSystem> StorageNode<F> {
     }
 
     /// Like `serve_read`. `pacer` can delay or cancel the work between two responses. With `peers`,
-    /// the keys of a `Scan` or `Fetch` are confirmed by another replica.
+    /// another replica confirms the keys of a slot that is not confirmed as a whole.
     pub fn serve_paced_read(
         &self,
         request: &ReadRequest,
@@ -82,19 +84,22 @@ impl<F: FileSystem> StorageNode<F> {
             if let Some(peers) = peers.filter(|_| storage_node == self.id)
                 && !matches!(operation, ReadOperation::ListLargeKeys { .. })
             {
-                return self.scan_verified(&targets, &mut scanner, peers, &mut writer);
+                let purpose = Purpose::from_operation(operation);
+                return self.scan_verified(purpose, &targets, &mut scanner, peers, &mut writer);
             }
             for (target, selection) in &targets {
                 let scan = (self.check_node(storage_node))
                     .and_then(|()| self.admit_scan(&mut self.lock_replica(), target, selection));
                 let result = scan.and_then(|scan| {
                     let scan = ScanRequest { max_lsn: find_max_lsn(operation, target), ..scan };
-                    let emit = &mut |item| writer.add_item(item);
                     let result = match *operation {
-                        ReadOperation::ListLargeKeys { min_key_bytes, .. } => {
-                            scanner.list_large_keys(scan, min_key_bytes, emit)
-                        }
-                        _ => scanner.scan(scan, emit),
+                        ReadOperation::ListLargeKeys { min_key_bytes, .. } => scanner
+                            .list_large_keys(scan, min_key_bytes, &mut |item| {
+                                writer.add_item(item)
+                            }),
+                        _ => scanner.open_snapshot(&scan).and_then(|snapshot| {
+                            send_snapshot(operation, snapshot, scan, &mut scanner, &mut writer)
+                        }),
                     };
                     result.map_err(|error| writer.handle_error(error))
                 });
@@ -171,12 +176,7 @@ impl<F: FileSystem> StorageNode<F> {
             ReadOperation::Echo { payload } => vec![ReadItem::Echo { payload: payload.clone() }],
             _ => return None,
         };
-        Some(ReadResponse {
-            request_id: request.request_id,
-            items,
-            is_last: true,
-            is_disk_slow: false,
-        })
+        Some(ReadResponse::new(request.request_id, items, true))
     }
 
     fn read_digests(
@@ -293,6 +293,31 @@ impl<F: FileSystem> StorageNode<F> {
         });
         starts
     }
+}
+
+/// Answers one target of `operation` without a peer.
+pub(super) fn send_snapshot<F: FileSystem>(
+    operation: &ReadOperation,
+    snapshot: ScanSnapshot<F>,
+    scan: ScanRequest<'_>,
+    scanner: &mut Scanner<F>,
+    writer: &mut ResponseWriter<'_>,
+) -> tercet_engine::Result<()> {
+    writer.is_confirmed = operation.is_bounded_fetch() && snapshot.is_confirmed();
+    // A read of one key stops at its last replacement, where that of a range needs every section.
+    let newest_key = match (operation, scan.selection) {
+        (ReadOperation::ScanRanges { .. }, Selection::Range(range)) => {
+            scanner.find_newest_key(&snapshot, range)?
+        }
+        _ => None,
+    };
+    let selection = newest_key.as_ref().map_or(scan.selection, |(key_hash, key)| Selection::Key {
+        key_hash: *key_hash,
+        key,
+        member_range: HashRange::ALL,
+    });
+    let scan = ScanRequest { selection, ..scan };
+    scanner.scan_snapshot(snapshot, scan, &mut |item| writer.add_item(item))
 }
 
 fn select_range(range: HashRange, max_key_bytes: Option<u64>) -> ReadSelection {

@@ -15,12 +15,20 @@ pub(super) struct ResponseWriter<'a> {
     items: Vec<ReadItem>,
     item_bytes: usize,
     pub is_cancelled: bool,
+    pub is_confirmed: bool,
     send: &'a mut dyn FnMut(ReadResponse) -> ControlFlow<()>,
 }
 
 impl<'a> ResponseWriter<'a> {
     pub fn new(request_id: u64, send: &'a mut dyn FnMut(ReadResponse) -> ControlFlow<()>) -> Self {
-        Self { request_id, items: Vec::new(), item_bytes: 0, is_cancelled: false, send }
+        Self {
+            request_id,
+            items: Vec::new(),
+            item_bytes: 0,
+            is_cancelled: false,
+            is_confirmed: false,
+            send,
+        }
     }
 
     pub fn handle_error(&mut self, error: EngineError) -> ReadError {
@@ -46,11 +54,10 @@ impl<'a> ResponseWriter<'a> {
     }
 
     pub fn send_response(&mut self, is_last: bool) {
-        let (request_id, items) = (self.request_id, mem::take(&mut self.items));
+        let response = ReadResponse::new(self.request_id, mem::take(&mut self.items), is_last);
         self.item_bytes = 0;
         self.is_cancelled = self.is_cancelled
-            || (self.send)(ReadResponse { request_id, items, is_last, is_disk_slow: false })
-                .is_break();
+            || (self.send)(ReadResponse { is_confirmed: self.is_confirmed, ..response }).is_break();
     }
 }
 

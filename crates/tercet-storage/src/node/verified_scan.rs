@@ -4,6 +4,8 @@
 //! The peer reads the same selection at the same LSN, and sends a digest of each key. If it
 //! disagrees, the other peer decides. The keys are sent unconfirmed only if this may be the last
 //! copy: one peer lacks the slot's contents and the other gives no digests, or both are down.
+//!
+//! A comparison of a whole slot confirms it, and a compute node's reads then need no peer.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::ControlFlow;
@@ -12,13 +14,14 @@ use bytes::Bytes;
 use tercet_data::effect::{DigestBuilder, compute_name_digest, decode_effects};
 use tercet_data::{EffectError, KeyHasher};
 use tercet_engine::fs::FileSystem;
-use tercet_engine::{ScanRequest, Scanner};
+use tercet_engine::{Pacer, ScanRequest, Scanner};
 use tercet_log::message::{
     KeyDigest, ReadError, ReadItem, ReadOperation, ReadSelection, ReadTarget,
 };
 use tercet_log::{HashRange, LogPosition, NodeId, Slot};
 
 use super::StorageNode;
+use super::read::send_snapshot;
 use super::response_writer::{ResponseWriter, convert_error};
 
 /// The most slots in one request to a peer. A flush can outdate the positions of the later ones.
@@ -290,9 +293,41 @@ fn omit_keys(
     Ok(items)
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Purpose<'a> {
+    /// A confirmed slot answers this operation without a peer.
+    Load(&'a ReadOperation),
+    /// A backup or a new replica outlasts this replica, so its keys are always compared.
+    Copy,
+    /// The keys are discarded, so they are not read without a peer.
+    Confirmation,
+}
+
+impl<'a> Purpose<'a> {
+    pub fn from_operation(operation: &'a ReadOperation) -> Self {
+        let has_no_owner = |target: &ReadTarget| target.owner_epoch.is_none();
+        match operation {
+            ReadOperation::Scan { targets, .. } if targets.iter().any(has_no_owner) => Self::Copy,
+            _ => Self::Load(operation),
+        }
+    }
+}
+
 impl<F: FileSystem> StorageNode<F> {
+    /// Compares `slots` with a peer, which confirms those that agree.
+    pub fn confirm_slots(&self, slots: &[Slot], pacer: Pacer, peers: &mut dyn PeerReader) {
+        let create_target =
+            |&slot| (ReadTarget { slot, owner_epoch: None, min_lsn: 0 }, ReadSelection::ALL);
+        let targets = Vec::from_iter(slots.iter().map(create_target));
+        let mut discard = |_| ControlFlow::Continue(());
+        let (scanner, writer) =
+            (&mut self.engine.create_scanner(pacer), &mut ResponseWriter::new(0, &mut discard));
+        self.scan_verified(Purpose::Confirmation, &targets, scanner, peers, writer);
+    }
+
     pub(super) fn scan_verified(
         &self,
+        purpose: Purpose<'_>,
         mut targets: &[(ReadTarget, ReadSelection)],
         scanner: &mut Scanner<F>,
         reader: &mut dyn PeerReader,
@@ -316,7 +351,7 @@ impl<F: FileSystem> StorageNode<F> {
         while let Some((target, selection)) = targets.first().filter(|_| !writer.is_cancelled) {
             verifier.selection = selection;
             attempt_count += 1;
-            match self.scan_first_target(targets, scanner, &mut verifier, writer) {
+            match self.scan_first_target(purpose, targets, scanner, &mut verifier, writer) {
                 Err(ReadError::TooOld) if attempt_count < MAX_ATTEMPT_COUNT => {
                     verifier.batch.clear();
                     continue;
@@ -333,13 +368,23 @@ impl<F: FileSystem> StorageNode<F> {
     /// Fails with `TooOld` if nothing was sent, and the slot needs a later position.
     fn scan_first_target(
         &self,
+        purpose: Purpose<'_>,
         targets: &[(ReadTarget, ReadSelection)],
         scanner: &mut Scanner<F>,
         verifier: &mut Verifier<'_>,
         writer: &mut ResponseWriter<'_>,
     ) -> Result<(), ReadError> {
+        let scan = self.admit_scan(&mut self.lock_replica(), &targets[0].0, verifier.selection)?;
+        if verifier.batch.is_empty()
+            && let Purpose::Load(operation) = purpose
+        {
+            let snapshot = scanner.open_snapshot(&scan).map_err(convert_error)?;
+            if snapshot.is_confirmed() {
+                let result = send_snapshot(operation, snapshot, scan, scanner, writer);
+                return result.map_err(|error| writer.handle_error(error));
+            }
+        }
         let mut replica = self.lock_replica();
-        let scan = self.admit_scan(&mut replica, &targets[0].0, verifier.selection)?;
         let mut peers = replica.get_peers(scan.slot).to_vec();
         if verifier.batch.is_empty() {
             let find_position = |(target, selection): &(ReadTarget, ReadSelection)| {
@@ -357,26 +402,36 @@ impl<F: FileSystem> StorageNode<F> {
                 .extend(targets.iter().take(MAX_BATCH_SLOT_COUNT).map_while(find_position));
             verifier.requested_slots.clear();
         }
+        let &(_, LogPosition { lsn, .. }, _) = verifier.batch.front().ok_or(ReadError::TooOld)?;
         // In this way an operator chooses among replicas that differ.
         let is_chosen_copy = self.options.accepts_data_loss && replica.has_down_peer(scan.slot);
         peers.retain(|&peer| !is_chosen_copy && !replica.is_down(peer));
         drop(replica);
-        let scan = ScanRequest { max_lsn: verifier.batch[0].1.lsn, ..scan };
+        let scan = ScanRequest { commit_lsn: scan.commit_lsn.max(lsn), max_lsn: lsn, ..scan };
         let snapshot = scanner.open_snapshot(&scan).map_err(convert_error)?;
         if snapshot.lsn() != scan.max_lsn {
             return Err(ReadError::TooOld);
         }
         verifier.start_slot(peers)?;
+        if purpose == Purpose::Confirmation && verifier.candidates.is_empty() {
+            return Err(ReadError::Unreadable);
+        }
         let (mut digester, mut result) =
             (ItemDigester::new(self.hasher, verifier.selection), Ok(()));
-        let scan_result = scanner.scan_snapshot(snapshot, scan, &mut |item| match verifier
-            .confirm_item(&mut digester, item)
-        {
-            Ok(items) => items.into_iter().try_for_each(|item| writer.add_item(item)),
-            Err(_) => {
+        let state = snapshot.get_compared_state();
+        let scan_result = scanner.scan_snapshot(snapshot, scan, &mut |item| {
+            let is_end = matches!(item, ReadItem::SnapshotEnd { .. });
+            let Ok(items) = verifier.confirm_item(&mut digester, item) else {
                 result = Err(ReadError::Unreadable);
-                ControlFlow::Break(())
+                return ControlFlow::Break(());
+            };
+            if is_end
+                && *verifier.selection == ReadSelection::ALL
+                && !verifier.candidates.is_empty()
+            {
+                self.engine.confirm_slot(state);
             }
+            items.into_iter().try_for_each(|item| writer.add_item(item))
         });
         scan_result.map_err(|error| writer.handle_error(error)).and(result)
     }

@@ -17,6 +17,8 @@ use crate::scheduler::{Flow, Foreground};
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const ERROR_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_FIRST_SCRUB_DELAY: Duration = Duration::from_secs(30 * 60);
+/// A node that has started catches up first.
+const MAX_CONFIRMATION_INTERVAL: Duration = Duration::from_secs(30);
 /// The memtable grows by its configured size for each this many records per second. At such rates,
 /// a flush's work per slot and the rewriting of overwritten keys would limit the throughput.
 const RECORD_RATE_PER_MEMTABLE: f64 = 140e3;
@@ -130,6 +132,11 @@ pub(super) fn spawn_threads(server: &Arc<Server>) -> io::Result<()> {
         thread::sleep(std::mem::replace(&mut delay, server.config.scrub_interval));
         scrub::run_pass(server)?;
         Ok(false)
+    })?;
+    spawn_task(server, "confirmation", Duration::ZERO, |server| {
+        thread::sleep(server.config.scrub_interval.min(MAX_CONFIRMATION_INTERVAL));
+        scrub::confirm_slots(server);
+        Ok(true)
     })?;
     spawn_task(server, "disputes", scrub::RECHECK_INTERVAL, |server| {
         scrub::recheck_slots(server);

@@ -21,6 +21,7 @@ use tokio::task::yield_now;
 use tokio::time::sleep;
 
 use super::{Server, read_clock};
+use crate::node::finish_fetch;
 use crate::scheduler::{FetchQueue, Foreground, MAX_READS_IN_FLIGHT};
 
 /// The most fetches that start before their reads are submitted.
@@ -42,17 +43,6 @@ pub(super) struct FetchJob {
     pub permit: OwnedPermit<ReadResponse>,
     /// Shows whether the connection has closed.
     pub responses: Sender<ReadResponse>,
-}
-
-impl FetchJob {
-    fn send_items(self, items: Vec<ReadItem>) {
-        self.permit.send(ReadResponse {
-            request_id: self.request.request_id,
-            items,
-            is_last: true,
-            is_disk_slow: false,
-        });
-    }
 }
 
 struct PendingFetch {
@@ -152,8 +142,8 @@ impl FetchTask {
         if fetch.is_finished()
             && let PendingFetch { job: Some(job), fetch } = self.fetches.remove(fetch_index)
         {
-            match fetch.finish() {
-                Some(items) => job.send_items(items),
+            match finish_fetch(fetch, job.request.request_id) {
+                Some(response) => _ = job.permit.send(response),
                 None => self.spawn_blocking_fetch(job),
             }
         }
@@ -212,17 +202,18 @@ impl FetchTask {
                 return;
             }
             _ = tokio::task::spawn_blocking(move || {
-                let mut items = Vec::new();
+                let mut whole = ReadResponse::new(job.request.request_id, Vec::new(), true);
                 server.node.serve_paced_read(
                     &job.request,
                     Pacer::default(),
                     None,
                     &mut |response| {
-                        items.extend(response.items);
+                        whole.items.extend(response.items);
+                        whole.is_confirmed = response.is_confirmed;
                         ControlFlow::Continue(())
                     },
                 );
-                job.send_items(items);
+                job.permit.send(whole);
             })
             .await;
         });
@@ -231,6 +222,7 @@ impl FetchTask {
 
 fn send_error(job: FetchJob, error: ReadError) {
     if let ReadOperation::Fetch { target, .. } = job.request.operation {
-        job.send_items(vec![ReadItem::Failed { slot: target.slot, error }]);
+        let items = vec![ReadItem::Failed { slot: target.slot, error }];
+        job.permit.send(ReadResponse::new(job.request.request_id, items, true));
     }
 }

@@ -145,6 +145,7 @@ impl Collector for NodeCollector {
             ("lagging_slots", "Slots that lack records", slots.lagging_slot_count.into()),
             ("witness_slots", "Lagging slots whose quorum includes this node", slots.witness_slot_count.into()),
             ("corrupt_slots", "Slots that await repair", slots.corrupt_slot_count.into()),
+            ("unconfirmed_slots", "Slots whose reads need a second replica", server.node.engine().list_unconfirmed_slots().len() as u64),
             ("digest_mismatches", "Slots that differed from a peer in the last scrub", status.digest_mismatch_count),
             ("held_bytes", "Bytes of records that wait behind gaps", slots.held_bytes as u64),
             ("memtable_bytes", "Bytes of records in memory", engine.memtable_bytes),

@@ -126,12 +126,7 @@ fn refuse_disputed_logs(
     drop(replica);
     if !items.is_empty() {
         let request_id = request.request_id;
-        _ = responses.blocking_send(ReadResponse {
-            request_id,
-            items,
-            is_last: false,
-            is_disk_slow: false,
-        });
+        _ = responses.blocking_send(ReadResponse::new(request_id, items, false));
     }
 }
 
@@ -172,13 +167,8 @@ fn serve_stream(
                 let mut last_send_time = last_send_time.lock();
                 if last_send_time.elapsed() >= PROGRESS_INTERVAL {
                     *last_send_time = Instant::now();
-                    let items = Vec::new();
-                    _ = responses.try_send(ReadResponse {
-                        request_id,
-                        items,
-                        is_last: false,
-                        is_disk_slow: is_disk_slow(),
-                    });
+                    let empty = ReadResponse::new(request_id, Vec::new(), false);
+                    _ = responses.try_send(ReadResponse { is_disk_slow: is_disk_slow(), ..empty });
                 }
                 !responses.is_closed()
             };

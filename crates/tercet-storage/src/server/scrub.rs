@@ -1,15 +1,20 @@
 //! The scrubber: verifies every block, then compares each slot with the replica in the next zone.
+//! It also has a peer confirm each slot that the node found on its disk or got as a snapshot.
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
+use tercet_engine::Pacer;
+use tercet_log::message::ReadClass;
 use tercet_log::{NodeId, REPLICA_COUNT, Slot};
 use tercet_net::Connection;
 use tokio::time::{sleep, timeout};
 
 use super::Server;
 use super::control::ControlRequest;
+use super::peer_reader::PeerStreams;
 use crate::node::SlotDigest;
 use crate::scheduler::Flow;
 
@@ -19,6 +24,32 @@ const DIGEST_TIMEOUT: Duration = Duration::from_secs(600);
 const COMMIT_DELAY: Duration = Duration::from_millis(120);
 /// How often the slots that are disputed, or that a peer has named, are compared.
 pub(super) const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// Slots of this size in all are confirmed by one request. The peer does not wait long for the
+/// later ones to be read here, and has not flushed past their positions.
+const CONFIRMATION_BATCH_BYTES: u64 = 4 << 20;
+
+pub(super) fn confirm_slots(server: &Server) {
+    let _context = server.read_runtime.enter();
+    let disk = server.disk.clone();
+    let pacer = Pacer::new(move |byte_count| {
+        if byte_count > 0 {
+            disk.pace_transfer(Flow::Scrub, byte_count);
+        }
+        ControlFlow::Continue(())
+    });
+    let mut slots = server.node.engine().list_unconfirmed_slots().into_iter().peekable();
+    while slots.peek().is_some() {
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        while let Some((slot, byte_count)) =
+            slots.next_if(|_| batch_bytes < CONFIRMATION_BATCH_BYTES)
+        {
+            batch.push(slot);
+            batch_bytes += byte_count;
+        }
+        let mut peers = PeerStreams::new(server, ReadClass::Maintenance, pacer.clone());
+        server.node.confirm_slots(&batch, pacer.clone(), &mut peers);
+    }
+}
 
 pub(super) fn compute_digest(server: &Server, slot: Slot) -> Option<SlotDigest> {
     let pace = &mut |bytes| server.disk.pace_transfer(Flow::Scrub, bytes);

@@ -2,6 +2,7 @@
 
 mod blocked_io;
 mod catch_up;
+mod confirmed_slots;
 mod data_directory;
 mod differing_replicas;
 mod fencing;

@@ -1,0 +1,126 @@
+//! Reads that need no second replica, and what they rely on.
+
+use tercet_engine::fs::{read_checked_file, write_checked_file};
+use tercet_engine::{EngineConfig, EngineError, ScanRequest, ScanSnapshot, Selection};
+use tercet_log::durable::LogWrite;
+use tercet_log::{Epoch, HashRange, Lsn};
+use tercet_simdisk::{SimulatedDisk, SimulatedFileSystem};
+
+use crate::support::*;
+
+type Node = TestNode<SimulatedFileSystem>;
+
+fn open_node(disk: &SimulatedDisk) -> Node {
+    TestNode::open(disk.mount(), EngineConfig::default()).unwrap()
+}
+
+fn open_snapshot(node: &Node, max_lsn: Lsn) -> ScanSnapshot<SimulatedFileSystem> {
+    let request = ScanRequest { max_lsn, ..create_request(1, Selection::ALL) };
+    node.engine.create_scanner(Default::default()).open_snapshot(&request).unwrap()
+}
+
+fn is_fetch_confirmed(node: &Node, max_lsn: Lsn) -> bool {
+    let request = ScanRequest { max_lsn, ..create_request(1, select_key("key", HashRange::ALL)) };
+    node.engine.start_fetch(request).unwrap().is_confirmed()
+}
+
+#[test]
+fn recovered_slot_is_confirmed_by_a_comparison_of_all_its_records() {
+    let disk = SimulatedDisk::new(0);
+    let mut node = open_node(&disk);
+    node.commit(1, [encode_set("key", b"1"), encode_set("key", b"2")]).unwrap();
+    assert!(is_fetch_confirmed(&node, Lsn::MAX));
+    node.commit(2, []).unwrap();
+    disk.kill_process();
+
+    let mut node = open_node(&disk);
+    assert!(!is_fetch_confirmed(&node, Lsn::MAX));
+    node.engine.confirm_slot(open_snapshot(&node, 2).get_compared_state());
+    assert_eq!(node.engine.list_unconfirmed_slots(), [(1, 0), (2, 0)]);
+    node.engine.confirm_slot(open_snapshot(&node, 3).get_compared_state());
+    assert!(is_fetch_confirmed(&node, 3) && !is_fetch_confirmed(&node, 2));
+
+    node.commit(1, [encode_set("key", b"3")]).unwrap();
+    node.flush();
+    assert!(is_fetch_confirmed(&node, Lsn::MAX));
+    assert_eq!(node.engine.list_unconfirmed_slots(), [(2, 0)]);
+}
+
+#[test]
+fn comparison_of_replaced_contents_does_not_confirm_a_snapshot() {
+    let mut node = open_node(&SimulatedDisk::new(0));
+    node.commit(1, [encode_set("key", b"1")]).unwrap();
+    let old_state = open_snapshot(&node, Lsn::MAX).get_compared_state();
+    let mut builder = node.engine.create_snapshot_builder().unwrap();
+    builder.add_effects(1, &encode_set("key", b"2")).unwrap();
+    builder.finish_slot(1, 2, node.engine.get_log_state(1).history).unwrap();
+    node.writer.install_snapshot(&builder.finish().unwrap(), &[1]).unwrap();
+    node.engine.confirm_slot(old_state);
+    assert!(!is_fetch_confirmed(&node, Lsn::MAX));
+}
+
+/// The state file stands for memory: nothing else verifies its records' own checksums.
+#[test]
+fn record_that_was_damaged_in_memory_is_not_read() {
+    let disk = SimulatedDisk::new(0);
+    let mut node = open_node(&disk);
+    node.commit(1, []).unwrap();
+    let record = create_record(1, Epoch(1), 2, &encode_set("gold", b"1000-coins"));
+    node.writer.write(&[LogWrite::Append(record)]).unwrap();
+    node.flush();
+    disk.kill_process();
+    let (name, _) =
+        disk.list_files().into_iter().find(|file| file.0.starts_with("slots-")).unwrap();
+    let mut contents = read_checked_file(&disk.mount(), &name).unwrap().unwrap();
+    let offset = contents.windows(10).position(|window| window == b"1000-coins").unwrap();
+    contents[offset] = b'9';
+    write_checked_file(&disk.mount(), &name, &contents).unwrap();
+
+    let mut node = open_node(&disk);
+    node.writer.write(&[LogWrite::Commit { slot: 1, lsn: 2 }]).unwrap();
+    let request = create_request(1, select_key("gold", HashRange::ALL));
+    assert!(collect_fetch(&node.engine, request).is_none());
+    assert!(matches!(node.scan(request), Err(EngineError::DamagedRecord { .. })));
+    assert!(node.run_background_steps().unwrap_err().is_fatal());
+}
+
+#[test]
+fn verified_checkpoint_reads_its_input_once() {
+    let config = EngineConfig { max_space_overhead_percent: 10, ..EngineConfig::default() };
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), config).unwrap();
+    for round in 0..3 {
+        let encode =
+            |index: u64| encode_set(&index.to_string(), &generate_bytes(index + round, 1000));
+        node.commit(1, (0..10_000).map(encode)).unwrap();
+        node.engine.request_flush();
+        node.engine.run_flush_step(&mut |_| {}).unwrap();
+    }
+    let before = node.engine.get_statistics();
+    node.run_background_steps().unwrap();
+    let after = node.engine.get_statistics();
+    assert_eq!(after.checkpoint_count, 1);
+    let read_bytes = after.run_read_bytes_total - before.run_read_bytes_total;
+    assert!(read_bytes < before.run_bytes * 21 / 20, "{read_bytes} of {}", before.run_bytes);
+}
+
+#[test]
+fn newest_key_of_a_range_needs_one_read_however_often_it_was_rewritten() {
+    let config = EngineConfig { checkpoint_min_tail_bytes: u64::MAX, ..EngineConfig::default() };
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), config).unwrap();
+    for round in 0..5 {
+        node.commit(1, [encode_set("key", &[round]), encode_set("other", &[round])]).unwrap();
+        node.flush();
+    }
+    let key_hash = HASHER.hash_key(b"key");
+    let before = node.engine.get_statistics().run_read_bytes_total;
+    let mut scanner = node.engine.create_scanner(Default::default());
+    let snapshot = open_snapshot(&node, Lsn::MAX);
+    let mut find_key = |hash: u64| {
+        scanner.find_newest_key(&snapshot, HashRange::from_prefix(hash >> 36, 28)).unwrap()
+    };
+    assert_eq!(find_key(key_hash), Some((key_hash, b"key".to_vec())));
+    let output = collect_scan(&mut scanner, create_request(1, select_key("key", HashRange::ALL)));
+    assert_eq!(output.unwrap().effects, encode_set("key", &[4]));
+    assert_eq!(node.engine.get_statistics().run_read_bytes_total - before, 4096);
+    assert_eq!(scanner.find_newest_key(&snapshot, HashRange::from_prefix(0, 28)).unwrap(), None);
+}
