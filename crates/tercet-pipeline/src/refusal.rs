@@ -6,13 +6,12 @@
 use tercet_commands::CommandError;
 use tercet_log::{Slot, Time};
 
-use crate::{ClientProfile, Host, PipelineState};
+use crate::{ClientProfile, DocumentedError, Host, PipelineState, PrecedingWrite};
 
 /// What the choice of an error depends on, besides its cause and the library.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RefusalContext {
-    /// The library would repeat an executed write together with the request.
-    pub follows_write: bool,
+    pub preceding_write: PrecedingWrite,
     /// The request is a part of a transaction, which has one slot and one outcome.
     pub is_transaction: bool,
     /// The cause is a redirect that names a failed node.
@@ -21,10 +20,9 @@ pub(crate) struct RefusalContext {
     pub needs_ask: bool,
 }
 
-fn make_partial_pipeline_error() -> CommandError {
-    let message = "The command was not executed, because its slot has moved or is unavailable. \
-        Earlier writes of its connection were executed";
-    message.into()
+/// The only transient error that no library retries and that every application handles.
+pub(crate) fn make_unretried_error(reason: &str) -> CommandError {
+    CommandError::UnknownOutcome(format!("The command was not executed, because {reason}").into())
 }
 
 impl ClientProfile {
@@ -40,8 +38,10 @@ impl ClientProfile {
             || CommandError::Coded("CLUSTERDOWN The slot's owner or storage is unavailable".into());
         match cause {
             _ if !cause.is_retryable() => cause.clone(),
-            _ if context.follows_write && self.repeats_executed_writes(is_redirect) => {
-                make_partial_pipeline_error()
+            _ if context.preceding_write != PrecedingWrite::None
+                && self.repeats_executed_writes(is_redirect) =>
+            {
+                self.make_partial_pipeline_error(context.preceding_write)
             }
             CommandError::ClusterDown { slot }
                 if self.repeats_writes_after_cluster_down && !context.is_transaction =>
@@ -58,6 +58,17 @@ impl ClientProfile {
                 CommandError::Coded(format!("ASK {slot} {host}:{port}").into())
             }
             _ => cause.clone(),
+        }
+    }
+
+    fn make_partial_pipeline_error(&self, preceding_write: PrecedingWrite) -> CommandError {
+        let reason = "its slot has moved or is unavailable. Earlier writes of its";
+        match (self.documented_error, preceding_write) {
+            (Some(DocumentedError::PartialPipeline), PrecedingWrite::Adjacent) => {
+                format!("The command was not executed, because {reason} pipeline were executed")
+                    .into()
+            }
+            _ => make_unretried_error(&format!("{reason} connection were executed")),
         }
     }
 
@@ -102,17 +113,20 @@ pub fn make_unserved_error(slot: Slot) -> CommandError {
 }
 
 impl PipelineState {
-    /// Whether the client could repeat a write together with the current request. For a tunnel, the
-    /// sender decides that.
+    /// That of the current request. For a tunnel, the sender decides what its client would repeat.
     #[inline]
-    pub fn follows_write(&self, profile: &ClientProfile) -> bool {
-        self.executed_writes.may_be_repeated(profile) && self.get_hop_count() == 0
+    pub fn get_preceding_write(&self, profile: &ClientProfile) -> PrecedingWrite {
+        match self.get_hop_count() {
+            0 => self.executed_writes.get_preceding_write(profile),
+            _ => PrecedingWrite::None,
+        }
     }
 
     /// Whether a retryable error for the current request could make the client repeat a write.
     pub(crate) fn would_repeat_write(&self, host: &impl Host, is_redirect: bool) -> bool {
         let profile = host.get_profile();
-        profile.repeats_executed_writes(is_redirect) && self.follows_write(profile)
+        profile.repeats_executed_writes(is_redirect)
+            && self.get_preceding_write(profile) != PrecedingWrite::None
     }
 
     /// The reply to the current request, which `cause` has kept from executing. `None` closes the
@@ -129,7 +143,7 @@ impl PipelineState {
         let (profile, is_redirect) =
             (host.get_profile(), matches!(cause, CommandError::Moved { .. }));
         let context = RefusalContext {
-            follows_write: self.follows_write(profile),
+            preceding_write: self.get_preceding_write(profile),
             is_transaction,
             is_target_down: host.is_target_down(cause),
             needs_ask: matches!(*cause, CommandError::Moved { slot, .. } if self.needs_ask_redirect(host, slot, now)),
@@ -149,13 +163,12 @@ impl PipelineState {
         cause: &CommandError,
         now: Time,
     ) -> Option<CommandError> {
-        let message = "The command was not executed, because it may have waited in this node while \
-            its slot was taken over";
+        let reason = "it may have waited in this node while its slot was taken over";
         let may_be_overtaken = cause.is_retryable()
             && host.get_profile().leaves_silent_node
             && self.route.backlog.may_predate_loss(host.get_last_loss_time())
             && !host.are_requests_recent(now);
-        may_be_overtaken.then(|| message.into())
+        may_be_overtaken.then(|| make_unretried_error(reason))
     }
 
     /// Whether the client may still be writing a pipeline, which it would repeat after a reset.

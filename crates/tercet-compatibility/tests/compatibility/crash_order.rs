@@ -5,7 +5,9 @@
 use std::fs::File;
 use std::time::Duration;
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, expect_known_failure, wait_until};
+use tercet_testkit::{
+    Cluster, Connection, DEFAULT_TIMEOUT, NodeIndex, Role, expect_known_failure, wait_until,
+};
 
 use crate::{build_script_command, wait_for_success};
 
@@ -100,15 +102,26 @@ pub fn pause_storage_quorum(cluster: &Cluster, owner: NodeIndex) {
     storage_nodes.iter().for_each(|&index| cluster.resume(index));
 }
 
-/// Returns when a connection that is opened now would get no error.
+/// Returns as soon as a new connection of ioredis gets no error.
 fn wait_for_window_end(cluster: &Cluster) {
     cluster.connect().call_until_success(["SET", "order", "1"]);
-    std::thread::sleep(Duration::from_secs(7));
+    let address = &cluster.node(cluster.find_owner("order")).address;
+    wait_until("a new connection's write executes", DEFAULT_TIMEOUT, || {
+        let mut connection = Connection::open(address).unwrap();
+        connection.call(["CLIENT", "SETINFO", "LIB-NAME", "ioredis"]);
+        connection.call(["SET", "order", "1"]).is_ok()
+    });
 }
 
 fn kill_and_wait(cluster: &Cluster, owner: NodeIndex) {
     cluster.kill(owner);
     wait_for_window_end(cluster);
+}
+
+/// Returns when the window of a busy client has just ended.
+fn wait_for_early_window_end(cluster: &Cluster) {
+    cluster.connect().call_until_success(["SET", "order", "1"]);
+    std::thread::sleep(Duration::from_secs(2));
 }
 
 /// For a known issue of ioredis that reorders writes, and loses none.
@@ -146,6 +159,10 @@ fn concurrent_writes_keep_their_order_across_a_storage_outage() {
 fn first_writes_of_a_client_that_was_idle_in_a_crash_keep_their_order() {
     let programs = ["ioredis5", "ioredis6", "glide"].map(|library| (library, "idle"));
     assert_no_faulty_write(&programs, kill_and_wait);
+    assert_no_faulty_write(&programs, |cluster, owner| {
+        cluster.kill(owner);
+        wait_for_early_window_end(cluster);
+    });
 }
 
 #[test]
@@ -155,6 +172,14 @@ fn transaction_fails_if_its_watch_was_on_a_crashed_owner() {
         // The acknowledged write precedes the WATCH.
         assert_eq!(["acknowledged", "errors"].map(&get_count), [1, 1]);
     }
+}
+
+#[test]
+fn first_writes_soon_after_a_storage_outage_keep_their_order() {
+    assert_no_faulty_write(&[("ioredis6", "idle")], |cluster, owner| {
+        pause_storage_quorum(cluster, owner);
+        wait_for_early_window_end(cluster);
+    });
 }
 
 /// Its connections were closed, so the new ones look like those of a new client.

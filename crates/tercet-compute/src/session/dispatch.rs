@@ -105,7 +105,7 @@ impl Batch {
             }
             _ => error,
         })?;
-        replies.order.start_request(state.pipeline.follows_write(state.client.get_profile()));
+        replies.order.start_request(state.pipeline.get_preceding_write(state.client.get_profile()));
         match (spec.handler, slot) {
             (Handler::Server(Multi), _)
                 if state.transaction.is_none() && self.can_execute_inline(state, false) =>

@@ -4,7 +4,6 @@ use tercet_commands::{CommandError, CommandResult};
 use tercet_log::Slot;
 
 use super::SessionState;
-use crate::commands::make_abort_error;
 use crate::config::split_address;
 use crate::replication::read_time;
 
@@ -17,11 +16,7 @@ impl SessionState {
     pub fn admit_unwatched_transaction(&mut self, slot: Slot) -> CommandResult {
         let (profile, service_start) =
             (self.client.get_profile(), self.node.slots.get_service_start(slot));
-        if self.watch_history.admit_unwatched_transaction(profile, service_start) {
-            return Ok(());
-        }
-        let reason = "the slot has changed owner, so its WATCH may have been lost. Repeat both";
-        Err(make_abort_error(&reason.into()))
+        self.watch_history.admit_unwatched_transaction(profile, service_start)
     }
 
     /// Call before a command for `slot` becomes an operation, or starts a pipeline with a MOVED.

@@ -27,6 +27,16 @@ enum Phase {
     Closed,
 }
 
+/// An executed write that the client could repeat together with a request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PrecedingWrite {
+    #[default]
+    None,
+    /// It has had its reply, or was for another slot.
+    Distant,
+    Adjacent,
+}
+
 #[derive(Default)]
 pub struct ExecutedWrites {
     phase: Phase,
@@ -68,6 +78,15 @@ impl ExecutedWrites {
     pub fn may_be_repeated(&self, profile: &ClientProfile) -> bool {
         self.phase != Phase::NoWrite
             && (self.slot.is_some() || !profile.has_single_slot_pipelines())
+    }
+
+    #[inline]
+    pub fn get_preceding_write(&self, profile: &ClientProfile) -> PrecedingWrite {
+        match self.may_be_repeated(profile) {
+            false => PrecedingWrite::None,
+            true if self.is_pipelined && self.slot.is_some() => PrecedingWrite::Adjacent,
+            true => PrecedingWrite::Distant,
+        }
     }
 
     /// Whether a request for `slot` that came next would need forwarding, if the slot has moved.

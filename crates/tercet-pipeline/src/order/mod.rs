@@ -13,6 +13,7 @@ mod refusals;
 use tercet_log::Slot;
 
 pub(crate) use self::executed_writes::ExecutedWrites;
+pub use self::executed_writes::PrecedingWrite;
 pub use self::pending_replies::{FailurePass, PendingReplies, PendingRequest};
 pub use self::pipeline_end::{BufferState, PipelineEnd, TurnActions, WithheldOutput};
 pub(crate) use self::refusals::Refusals;

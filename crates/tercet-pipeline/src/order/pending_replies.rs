@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use tercet_commands::CommandError;
 use tercet_log::{Slot, Time};
 
-use super::SlotScope;
+use super::{PrecedingWrite, SlotScope};
 use crate::{ClientProfile, Host, PipelineState, RefusalContext};
 
 /// What a connection has executed behind its pending replies. Unlike [`PipelineState`], it belongs to
@@ -23,8 +23,8 @@ pub struct PendingReplies {
     last_side_effect: u64,
     /// The scope of the running operation, unless it is a read, whose reply can still be replaced.
     running_scope: Option<SlotScope>,
-    /// The client could repeat a write together with the current request.
-    follows_write: bool,
+    /// That of the current request.
+    preceding_write: PrecedingWrite,
     /// The retryable errors that have replaced replies. They must refuse the next requests.
     errors: BTreeMap<Slot, CommandError>,
     /// A write got UNKNOWNOUTCOME, which the [`PipelineState`] does not know yet.
@@ -38,7 +38,7 @@ pub struct PendingRequest {
     slot: Slot,
     is_write: bool,
     /// That write may have committed, and left the pending replies.
-    follows_write: bool,
+    preceding_write: PrecedingWrite,
 }
 
 /// One pass over the pending replies, in their order.
@@ -49,10 +49,10 @@ pub struct FailurePass {
 }
 
 impl PendingReplies {
-    /// Call for each admitted request, with [`PipelineState::follows_write`].
+    /// Call for each admitted request, with [`PipelineState::get_preceding_write`].
     #[inline]
-    pub fn start_request(&mut self, follows_write: bool) {
-        self.follows_write = follows_write;
+    pub fn start_request(&mut self, preceding_write: PrecedingWrite) {
+        self.preceding_write = preceding_write;
     }
 
     /// Call if the current request may wait before it executes. Until [`Self::finish_operation`], it
@@ -104,10 +104,10 @@ impl PendingReplies {
     /// Call if the reply of the current request waits for a commit or confirmation.
     #[inline]
     pub fn add_reply(&mut self, slot: Slot, is_write: bool) -> PendingRequest {
-        let (sequence_number, follows_write) = (self.next_sequence_number, self.follows_write);
+        let (sequence_number, preceding_write) = (self.next_sequence_number, self.preceding_write);
         self.next_sequence_number += 1;
         self.pending_read_count += usize::from(!is_write);
-        PendingRequest { sequence_number, slot, is_write, follows_write }
+        PendingRequest { sequence_number, slot, is_write, preceding_write }
     }
 
     /// Call when the reply to `request` is released.
@@ -130,8 +130,12 @@ impl PendingReplies {
         is_target_down: impl FnOnce(&CommandError) -> bool,
     ) -> Option<CommandError> {
         let slot = request.slot;
-        let follows_write = request.follows_write || pass.written_slot == Some(slot);
-        pass.written_slot = (follows_write || request.is_write).then_some(slot);
+        let preceding_write = match pass.written_slot == Some(slot) {
+            true => PrecedingWrite::Adjacent,
+            false => request.preceding_write,
+        };
+        pass.written_slot =
+            (preceding_write != PrecedingWrite::None || request.is_write).then_some(slot);
         let error = match pass.errors.get(&slot) {
             Some(error) => error.clone(),
             None => self.limit_retries(profile, request, failure?),
@@ -143,7 +147,7 @@ impl PendingReplies {
             self.errors.insert(slot, error.clone());
         }
         let is_target_down = is_target_down(&error);
-        let context = RefusalContext { follows_write, is_target_down, ..Default::default() };
+        let context = RefusalContext { preceding_write, is_target_down, ..Default::default() };
         Some(profile.choose_error(&error, context))
     }
 

@@ -57,7 +57,9 @@ impl Refusals {
     }
 
     pub fn record_failed_write(&mut self) {
-        let text = "The message was not published, because an earlier write has an unknown outcome";
+        // Applications search an error for that code.
+        let text = "The message was not published, because an earlier write has an unknown outcome \
+            (UNKNOWNOUTCOME)";
         self.message_error = Some(Box::new(text.into()));
     }
 

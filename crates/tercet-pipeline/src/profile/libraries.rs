@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::{
-    Callers, ClientProfile, Fingerprint, MovePolicy, PipelineRetry, SelfRedirectRetry,
-    ShardSubscriber, UnconfirmedError,
+    Callers, ClientProfile, DocumentedError, Fingerprint, MovePolicy, PipelineRetry,
+    SelfRedirectRetry, ShardSubscriber, UnconfirmedError,
 };
 use crate::{FailoverRetry, Policy};
 
@@ -77,6 +77,7 @@ const CONFORMING: ClientProfile = ClientProfile {
     transaction_retry_delay: Duration::ZERO,
     callers: Callers::Several,
     unconfirmed_error: UnconfirmedError::ClusterDown,
+    documented_error: None,
     move_policy: MovePolicy::Unsubscribe,
     shard_subscriber: ShardSubscriber::Owner,
     repeats_pipeline_after_first_error: false,
@@ -130,6 +131,7 @@ const GLIDE: ClientProfile = ClientProfile {
     repeats_queued_commands_singly: true,
     // Its requests time out after 250 ms.
     unconfirmed_error: UnconfirmedError::RedirectIfIdle(Duration::from_millis(100)),
+    documented_error: Some(DocumentedError::LostWatch),
     move_policy: MovePolicy::KeepUntilDrain,
     stays_after_cluster_down: true,
     routes_watch_separately: true,
@@ -166,6 +168,7 @@ const IOREDIS: ClientProfile = ClientProfile {
     forwarding: Some(Policy::MultiSlotPipelines),
     self_redirect_retry: SelfRedirectRetry::OnNewConnection,
     unconfirmed_error: UnconfirmedError::Never,
+    documented_error: Some(DocumentedError::LostWatch),
     leaves_silent_node: true,
     scatters_retries: true,
     half_closes_on_slot_loss: true,
@@ -212,6 +215,7 @@ const NODE_REDIS: ClientProfile = ClientProfile {
 const NODE_REDIS_4: ClientProfile = ClientProfile {
     pipeline_retry: PipelineRetry::WholeAfterRedirect,
     forwarding: Some(Policy::AfterWrite),
+    documented_error: Some(DocumentedError::PartialPipeline),
     ..NODE_REDIS
 };
 
@@ -249,6 +253,7 @@ const REDIS_RS: ClientProfile = ClientProfile {
     pipeline_retry: PipelineRetry::WholeAfterAnyRefusal,
     forwarding: Some(Policy::AfterWrite),
     unconfirmed_error: UnconfirmedError::RedirectIfIdle(IDLE_TIME),
+    documented_error: Some(DocumentedError::PartialPipeline),
     move_policy: MovePolicy::CloseIfOnlySubscribing,
     ..CONFORMING
 };

@@ -81,6 +81,16 @@ pub enum ShardSubscriber {
     OwnerOrLeavingNode,
 }
 
+/// A transient error that the library's applications handle besides TRYAGAIN, CLUSTERDOWN and
+/// UNKNOWNOUTCOME, because a release has documented it. Any other must have one of those codes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DocumentedError {
+    /// ERR for a request directly behind an executed write for its slot.
+    PartialPipeline,
+    /// EXECABORT for a transaction that may have lost its WATCH.
+    LostWatch,
+}
+
 /// The behaviours of a client library, as far as they decide a reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClientProfile {
@@ -93,6 +103,7 @@ pub struct ClientProfile {
     pub transaction_retry_delay: Duration,
     pub callers: Callers,
     pub unconfirmed_error: UnconfirmedError,
+    pub documented_error: Option<DocumentedError>,
     pub move_policy: MovePolicy,
     pub shard_subscriber: ShardSubscriber,
     /// If a node's first reply is TRYAGAIN or CLUSTERDOWN, it repeats all of that node's requests.

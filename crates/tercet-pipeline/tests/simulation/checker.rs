@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::client::Entry;
 use crate::cluster::Cluster;
+use crate::library::Library;
 use crate::request::{Command, Reply, Request};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,6 +14,8 @@ pub enum Violation {
     Reordered(Request),
     /// It succeeded without taking effect, or the reverse.
     WrongOutcome(Request),
+    /// An application's retry loop would take its transient error for a permanent one.
+    UndocumentedError(Request),
     /// Some request has no reply long after the last fault.
     Unanswered,
     /// Pipelines still fail long after the last fault.
@@ -25,6 +28,7 @@ pub fn check_history(
     cluster: &Cluster,
     pipelines: &[Vec<Entry>],
     has_crashes: bool,
+    library: Library,
 ) -> Result<(), Violation> {
     let (mut executed_ids, mut last_writes) = (BTreeSet::new(), BTreeMap::new());
     let writes = cluster.slots.iter().flat_map(|slot| &slot.log);
@@ -56,8 +60,11 @@ pub fn check_history(
         if !is_in_order {
             return Err(Violation::Reordered(request));
         }
+        if matches!(reply, Reply::Error(error) if !library.is_documented(&error.to_string())) {
+            return Err(Violation::UndocumentedError(request));
+        }
         let is_successful = matches!(reply, Reply::Success(_));
-        let is_known = is_successful || !(*was_unanswered || reply.has_code(&["UNKNOWNOUTCOME"]));
+        let is_known = is_successful || !(*was_unanswered || reply.has_unknown_outcome());
         if request.is_write() && is_known && is_successful != executed_ids.contains(&request.id) {
             return Err(Violation::WrongOutcome(request));
         }

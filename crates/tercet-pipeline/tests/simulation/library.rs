@@ -95,6 +95,15 @@ pub const VALKEY_PY: Library =
     make_library("valkey-py 6.2", RetryRule::SinglyThenWhole, Span::AllNodes, false);
 
 impl Library {
+    /// Whether an application that follows the documentation of each release handles `error`.
+    pub fn is_documented(&self, error: &str) -> bool {
+        let knows_partial_pipelines = [REDIS_RS.label, NODE_REDIS_4.label].contains(&self.label);
+        ["MOVED", "ASK", "BUSY", "TRYAGAIN", "CLUSTERDOWN", "UNKNOWNOUTCOME"]
+            .iter()
+            .any(|code| error.contains(code))
+            || (knows_partial_pipelines && error.ends_with("of its pipeline were executed"))
+    }
+
     pub fn find_profile(&self) -> &'static ClientProfile {
         let (name, version) = self.label.split_once(' ').unwrap();
         let is_lower_case = self.label == REDIS_RB_4.label;

@@ -81,8 +81,13 @@ impl Scenario {
         client.trace = trace.take();
         let result = self.run_client(&mut cluster, &mut client, coverage);
         *trace = client.trace;
-        check_history(&cluster, &client.finished_pipelines, self.faults.contains(&Fault::Crash))
-            .and(result)
+        check_history(
+            &cluster,
+            &client.finished_pipelines,
+            self.faults.contains(&Fault::Crash),
+            self.library,
+        )
+        .and(result)
     }
 
     fn run_client(

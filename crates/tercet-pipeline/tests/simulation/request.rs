@@ -64,6 +64,11 @@ impl Reply {
         error.to_string().split(' ').next().is_some_and(|code| codes.contains(&code))
     }
 
+    pub fn has_unknown_outcome(&self) -> bool {
+        matches!(self, Self::Error(CommandError::UnknownOutcome(message))
+            if !message.starts_with("The command was not executed"))
+    }
+
     pub fn find_redirect(&self) -> Option<(Slot, NodeIndex)> {
         let &Self::Error(CommandError::Moved { slot, port, .. }) = self else { return None };
         Some((slot, port.into()))

@@ -278,9 +278,9 @@ impl Session {
             self.reject_request(cluster, request, &cause);
             return true;
         }
-        let follows_write = self.pipeline.follows_write(host.profile);
-        self.pending_replies
-            .start_request(follows_write && self.applies(Safeguard::CommittedWrites));
+        if self.applies(Safeguard::CommittedWrites) {
+            self.pending_replies.start_request(self.pipeline.get_preceding_write(host.profile));
+        }
         if request.command == Command::Publish {
             return self.publish_message(cluster, request);
         }

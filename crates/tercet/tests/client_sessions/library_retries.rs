@@ -93,7 +93,7 @@ fn unknown_library_gets_no_redirect_behind_an_executed_write() {
     let mut client = Client::connect_to_owner(&cluster, "a").set_library("unknown", "1");
     client.assert_replies("INCR a\nBLPOP {a}list 0", "1");
     drain_owner(&cluster, "a");
-    client.assert_received("-ERR The command was not executed...");
+    client.assert_received("-UNKNOWNOUTCOME The command was not executed...");
 }
 
 /// The write has committed and left the pending replies when the confirmation of the read fails.
@@ -172,9 +172,6 @@ fn write_that_waited_in_a_paused_owner_is_not_retryable_for_a_notified_library()
     for mut client in clients {
         let reply = format!("{:?}", client.receive());
         // The write can also execute before the node finds that its lease has ended.
-        assert!(
-            reply.starts_with("-ERR The command") || reply.starts_with("-UNKNOWNOUTCOME"),
-            "{reply}"
-        );
+        assert!(reply.starts_with("-UNKNOWNOUTCOME"), "{reply}");
     }
 }

@@ -123,6 +123,10 @@ fn each_kind_of_message_gets_the_refusal_of_each_kind_of_write() {
         ("EVAL 'return 1' 1 b", "-MOVED..."),
         ("MULTI\nSET b 1\nEXEC", "+OK | +QUEUED | -MOVED..."),
     ];
+    // Only a library that would repeat a queued command alone gets the redirect for EXEC.
+    let aborted_write = ("MULTI\nSET b 1\nEXEC", "+OK | -MOVED... | -EXECABORT...");
+    let cases = writes.map(|write| (("redis-py", "8.2.1"), write));
+    let cases = cases.into_iter().chain([(("jedis", "5.2.0"), aborted_write)]);
     let messages = [
         ("SPUBLISH a 1".to_owned(), ""),
         (format!("EVAL {SCRIPT} 1 a 1"), ""),
@@ -132,9 +136,9 @@ fn each_kind_of_message_gets_the_refusal_of_each_kind_of_write() {
     let cluster = Cluster::start();
     let mut subscriber = Client::connect_to_owner(&cluster, "a");
     subscriber.call("SUBSCRIBE c");
-    for (write, write_replies) in writes {
+    for ((library, version), (write, write_replies)) in cases {
         for (message, replies) in &messages {
-            let mut client = connect_as(&cluster, "redis-py", "8.2.1");
+            let mut client = connect_as(&cluster, library, version);
             client.assert_replies(&format!("{write}\n{message}"), write_replies);
             client.assert_received(&format!("{replies}-MOVED 3300..."));
         }

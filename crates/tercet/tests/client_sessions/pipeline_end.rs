@@ -570,6 +570,6 @@ fn unnamed_client_gets_no_redirect_behind_an_executed_write() {
     let mut client = Client::connect_to_owner(&cluster, "a");
     client.assert_replies("incr a\nblpop {a}list 0", "1");
     drain_owner(&cluster, "a");
-    client.assert_received("-ERR The command was not executed...");
+    client.assert_received("-UNKNOWNOUTCOME The command was not executed...");
     client.wait_for_reply("blpop {a}list 0", "MOVED");
 }

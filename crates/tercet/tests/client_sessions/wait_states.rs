@@ -120,8 +120,13 @@ fn connect_user(cluster: &Cluster, state: WaitState, event: Event, pipeline: &st
             let library = if pipeline.contains("MULTI") { "SE.Redis" } else { "Lettuce" };
             Client::connect_to_owner(cluster, "b").set_library(library, "6.3.2")
         }
-        // It waits for a load as redis-rs does, and its writes are not refused after the restart.
-        KeyLoad => Client::connect_to_owner(cluster, "a").set_library("unknown", "1"),
+        KeyLoad => {
+            let connect =
+                || Client::connect_to_owner(cluster, "a").set_library("redis-rs", "1.8.0");
+            // Its writes are refused briefly after the restart.
+            connect().wait_for_reply("DEL {a}absent", "0");
+            connect()
+        }
         _ => Client::connect_to_owner(cluster, "a"),
     };
     client.wait_for_reply("AUTH app x", "+OK");

@@ -127,8 +127,8 @@ fn client_that_always_watches_gets_an_error_if_its_watch_stayed_on_the_former_ow
     let has_other_owner = |key: &&str| cluster.find_owner(key) != cluster.find_owner("k");
     let key = ["a", "b", "c", "d"].into_iter().find(has_other_owner).unwrap();
     let transaction = format!("MULTI\nSET {key} 1\nEXEC");
-    let [mut ioredis, mut glide, mut mixed, mut redis_py] =
-        ["ioredis", "GlidePy", "ioredis", "redis-py"].map(|library| {
+    let [mut ioredis, mut glide, mut mixed, mut redis_py, mut redis_rs] =
+        ["ioredis", "GlidePy", "ioredis", "redis-py", "redis-rs"].map(|library| {
             let mut client = Client::connect_to_owner(&cluster, key).set_library(library, "6.2.0");
             client.assert_replies(&format!("WATCH {key}"), "+OK");
             client.assert_replies(&transaction, "+OK | +QUEUED | [+OK]");
@@ -140,6 +140,7 @@ fn client_that_always_watches_gets_an_error_if_its_watch_stayed_on_the_former_ow
     for client in [&mut ioredis, &mut glide] {
         client.assert_replies(UNWATCHED, "+OK | +QUEUED | -EXECABORT...");
     }
+    redis_rs.assert_replies(UNWATCHED, "+OK | +QUEUED | -UNKNOWNOUTCOME...");
     mixed.assert_replies(UNWATCHED, "+OK | +QUEUED | [1]");
     redis_py.assert_replies(UNWATCHED, "+OK | +QUEUED | [2]");
     ioredis.assert_replies(&format!("WATCH k\n{UNWATCHED}"), "+OK | +OK | +QUEUED | [3]");

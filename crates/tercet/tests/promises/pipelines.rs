@@ -107,12 +107,12 @@ fn encode_operation(
     1
 }
 
-/// Replaces a retryable error for a library that would then repeat an executed write.
-fn is_withheld_refusal(reply: &Value) -> bool {
-    reply.as_error().is_some_and(|error| error.starts_with("ERR The command was not executed"))
-}
-
-fn receive_outcome(connection: &mut Connection, reply_count: usize) -> Outcome {
+fn receive_outcome(connection: &mut Connection, reply_count: usize, library: &str) -> Outcome {
+    // It replaces a retryable error for a library that would then repeat an executed write.
+    let is_withheld_refusal = |reply: &Value| {
+        let prefix = "UNKNOWNOUTCOME The command was not executed, because its slot has moved";
+        library == "unknown" && reply.as_error().is_some_and(|error| error.starts_with(prefix))
+    };
     let replies = std::iter::from_fn(|| connection.receive().ok());
     let replies =
         Vec::from_iter(replies.filter(|reply| !matches!(reply, Value::Push(_))).take(reply_count));
@@ -120,10 +120,9 @@ fn receive_outcome(connection: &mut Connection, reply_count: usize) -> Outcome {
     let length = reply.as_array().map_or(reply, |elements| &elements[1]).as_integer();
     match (length, get_error_code(reply)) {
         (Some(length), _) => Outcome::Acknowledged(length as usize),
+        _ if replies.iter().any(is_withheld_refusal) => Outcome::Retryable,
         (_, Some("UNKNOWNOUTCOME")) => Outcome::Unknown,
-        _ if replies.iter().any(|reply| is_retryable(reply) || is_withheld_refusal(reply)) => {
-            Outcome::Retryable
-        }
+        _ if replies.iter().any(is_retryable) => Outcome::Retryable,
         (_, Some("OOM" | "EXECABORT")) => Outcome::Refused,
         _ => panic!("unexpected replies: {replies:?}"),
     }
@@ -157,7 +156,11 @@ fn record_operations(
         let mut is_open = connection.send_raw(&request).is_ok() && !generator.random_bool(0.01);
         for (key_index, write_id, reply_count) in sent_operations {
             let outcome = match is_open {
-                true => receive_outcome(&mut connection, reply_count),
+                true => receive_outcome(
+                    &mut connection,
+                    reply_count,
+                    LIBRARIES[client_index % LIBRARIES.len()].0,
+                ),
                 false => Outcome::NoReply,
             };
             is_open = outcome != Outcome::NoReply;

@@ -119,7 +119,7 @@ fn later_request_that_cannot_be_forwarded_gets_no_redirect_at_first() {
     });
     drain_owner(&cluster, "a");
     for mut client in [redis_rs, node_redis] {
-        client.assert_replies("blpop {a}list 0", "-ERR The command was not executed...");
+        client.assert_replies("blpop {a}list 0", "-UNKNOWNOUTCOME The command was not executed...");
         client.wait_for_reply("blpop {a}list 0", "MOVED");
     }
     // redis-rb reconnects by itself only if this is the first command of its call.
@@ -133,7 +133,7 @@ fn redis_rs_gets_no_redirect_in_a_pipeline_whose_refused_part_is_delayed() {
     let mut client = connect_as_redis_rs(&cluster);
     client.assert_replies("INCR a", "1");
     drain_owner(&cluster, "a");
-    client.assert_replies("BLPOP {a}list 0", "-ERR The command was not executed...");
+    client.assert_replies("BLPOP {a}list 0", "-UNKNOWNOUTCOME The command was not executed...");
     sleep(LONG_GAP);
     let reply = client.call("INCR a");
     let redirect = reply.as_error().filter(|error| error.starts_with("MOVED"));
@@ -189,7 +189,9 @@ fn stopping_node_ends_forwarding_for_clients_that_keep_writing() {
         })
     });
     cluster.terminate(owner);
-    for (writer, expected) in writers.into_iter().zip(["-MOVED", "-ERR The", "UnexpectedEof"]) {
+    for (writer, expected) in
+        writers.into_iter().zip(["-MOVED", "-UNKNOWNOUTCOME The", "UnexpectedEof"])
+    {
         let outcome = writer.join().unwrap();
         assert!(outcome.starts_with(expected), "{outcome} lacks prefix {expected}");
     }
