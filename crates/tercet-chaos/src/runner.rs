@@ -19,6 +19,8 @@ use crate::scenario::{Episode, Expectation, Scenario};
 const HEALTHY_LOAD_DURATION: Duration = Duration::from_secs(1);
 /// Longer than the promised 10 s, which the checker enforces, so that a slow recovery is measured.
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Half of the promised 10 s. A longer gap passes, but its cause should be found.
+const MAX_ROUTINE_GAP: Duration = Duration::from_secs(5);
 const LOOP_DISK_BYTES: u64 = 4 << 30;
 /// Small limits, so that a run of seconds includes flushes, checkpoints, snapshots and scrubs.
 const NODE_SETTINGS: [(&str, &str); 3] = [
@@ -38,7 +40,7 @@ pub struct RunResult {
     pub rejected_append_count: u64,
     /// A crash of a node, or a cluster that did not recover.
     pub error: Option<anyhow::Error>,
-    /// Where the logs and the history of a failed run are.
+    /// Where the logs and the history are, if the run has failed or exceeded `MAX_ROUTINE_GAP`.
     pub evidence_directory: Option<PathBuf>,
 }
 
@@ -130,7 +132,7 @@ pub fn run_scenario(
         error: rejected_append_count.err(),
         evidence_directory: None,
     };
-    if !result.has_passed() {
+    if !result.has_passed() || result.verdict.max_unavailability > MAX_ROUTINE_GAP {
         result.evidence_directory = Some(save_evidence(&testbed, &result)?);
     }
     Ok(result)

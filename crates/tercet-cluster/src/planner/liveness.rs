@@ -354,6 +354,12 @@ impl<'a> Liveness<'a> {
         self.has_replica_quorum(placement, |report| report.expired.contains(&owner))
     }
 
+    pub fn is_owner_expired_at_one_replica(&self, placement: &Placement) -> bool {
+        let owner = (placement.assigned_owner.node, placement.assigned_owner.incarnation);
+        let reports = placement.replicas.iter().filter_map(|&node| self.get_storage_report(node));
+        reports.filter(|report| report.expired.contains(&owner)).count() == 1
+    }
+
     /// Like [`Self::is_owner_expired`], but also counts replicas at which it is overdue or has no
     /// connection. A partition makes leases expire at slightly different times.
     pub fn is_owner_missing(&self, placement: &Placement) -> bool {

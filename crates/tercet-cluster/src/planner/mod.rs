@@ -196,6 +196,7 @@ impl Planner {
             Round { now, config, topology, liveness, failed_owners, weights, tolerance, commands };
 
         self.membership.plan_commands(&mut round);
+        self.takeovers.record_start_times(&round);
         if topology.slots.is_empty() {
             if let Ok(command) = bootstrap::plan_bootstrap(config, topology) {
                 round.push_command(command);

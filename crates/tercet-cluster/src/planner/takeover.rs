@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tercet_log::silence::MAX_SILENCE_TIMEOUT;
 use tercet_log::{Epoch, LEASE_DURATION, NodeId, SLOT_COUNT, SlotRange, Time};
 
 use super::Round;
@@ -16,6 +17,9 @@ use crate::{LeaderCommand, Placement, ReplicaSet};
 /// How long an owner keeps its slots on weaker evidence than an expired lease at two replicas: it has
 /// no connection to them, one of them does not report, or its quorum includes an unwritable one.
 pub const SUSPICION_TIMEOUT: Duration = LEASE_DURATION.saturating_mul(4);
+/// The silence timeouts of a process that has run for less than this rest on few samples. Until two
+/// replicas agree on an expiry, it therefore gets the longest timeout.
+const START_UP_DURATION: Duration = Duration::from_secs(5);
 /// No assessment of the network keeps a silent owner longer while another node could serve its
 /// slots. It leaves 2 s of P5 for the takeover.
 const MAX_EXCUSED_SILENCE: Duration = Duration::from_secs(8);
@@ -66,6 +70,8 @@ enum OwnerStatus {
 #[derive(Default)]
 pub struct TakeoverPlanner {
     partitions: PartitionDetector,
+    /// When each process registered, or `None` if that was under an earlier leader.
+    start_times: Option<BTreeMap<Process, Option<Time>>>,
     suspicions: ConditionTimers<(Process, ReplicaSet)>,
     avoidable_outages: ConditionTimers<(Process, ReplicaSet)>,
     stalls: ConditionTimers<(Process, ReplicaSet)>,
@@ -164,6 +170,26 @@ impl TakeoverPlanner {
         }
     }
 
+    /// Call in every round, also before bootstrap.
+    pub fn record_start_times(&mut self, round: &Round) {
+        if round.topology.slots.is_empty() {
+            self.start_times.get_or_insert_default();
+        }
+        let find_start_time = |process| {
+            let known_time = self.start_times.as_ref()?.get(&process);
+            known_time.copied().unwrap_or(Some(round.now))
+        };
+        let processes =
+            round.topology.compute_nodes.iter().map(|(&id, node)| (id, node.incarnation));
+        self.start_times = Some(processes.map(|key| (key, find_start_time(key))).collect());
+    }
+
+    /// Whether `process` was in its [`START_UP_DURATION`] `duration` before `now`.
+    fn was_starting(&self, process: Process, duration: Duration, now: Time) -> bool {
+        let start_time = self.start_times.as_ref().and_then(|times| *times.get(&process)?);
+        start_time.is_some_and(|time| now < time + START_UP_DURATION + duration)
+    }
+
     fn record_claim_progress(&mut self, round: &Round) {
         let ranges = round.topology.slots.ranges().iter();
         let unclaimed = ranges.filter(|(_, placement)| !placement.is_claimed());
@@ -213,7 +239,13 @@ impl TakeoverPlanner {
             let duration = self.suspicions.observe_key(key, now);
             let is_overdue = can_other_node_commit(round, placement)
                 && self.avoidable_outages.observe_key(key, now) >= MAX_EXCUSED_SILENCE;
-            if duration >= self.get_backoff(range, now).get_suspicion_timeout(is_lease_expired) {
+            let mut timeout = self.get_backoff(range, now).get_suspicion_timeout(is_lease_expired);
+            if liveness.is_owner_expired_at_one_replica(placement)
+                && self.was_starting(key.0, duration, now)
+            {
+                timeout = timeout.max(SUSPICION_TIMEOUT + MAX_SILENCE_TIMEOUT - LEASE_DURATION);
+            }
+            if duration >= timeout {
                 let is_excused = !is_overdue && assessment.is_owner_excused(round, owner.node);
                 return if is_excused { OwnerStatus::Keep } else { OwnerStatus::Silent };
             }

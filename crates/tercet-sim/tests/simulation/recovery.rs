@@ -404,9 +404,6 @@ fn lagging_replica_commits_writes_and_takeovers_as_a_witness() {
 fn witness_gets_a_new_partner_while_its_owner_serves() {
     run_script(|cluster, owner| {
         let lsn = commit_with_witness(cluster, owner, FOREVER, 2 * SECOND, Fault::Kill);
-        // An owner that reaches only B for over a second would lose its slots before C returns.
-        cluster.run_for(SECOND);
-        assert!(get_last_lsn(cluster, C) < lsn);
         block_links(cluster, &[owner], &[A], FOREVER);
         assert!(cluster.run_until(TAKEOVER_TIMEOUT, |cluster| get_last_lsn(cluster, C) == lsn));
         cluster.run_for(SHORT * 5);
