@@ -23,9 +23,9 @@ use crate::testbed::{
     TercetConfig, Testbed, run_in_network_namespace, run_observed_schedule, start_packet_loss,
 };
 use crate::workload::WorkloadConfig;
-use crate::{cold, disk_usage, random_pauses};
+use crate::{cold, disk_usage, random_pauses, surge};
 
-const FAULT_RUN_TIMEOUT: Duration = Duration::from_millis(250);
+pub(crate) const FAULT_RUN_TIMEOUT: Duration = Duration::from_millis(250);
 const LOOP_DISK_BYTES: u64 = 32 << 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -103,6 +103,11 @@ pub struct Experiment {
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     #[arg(conflicts_with_all = ["faults", "rounds"])]
     pub double_compute_nodes: Option<Duration>,
+
+    /// Measure the capacity, then offer half of it, and this multiple of it for half of the run
+    #[arg(long = "surge", value_name = "FACTOR", value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(conflicts_with_all = ["rate", "faults", "random_pauses", "measure_disk", "measure_fetches"])]
+    pub surge_factor: Option<u16>,
 
     /// Measurements on each cluster. Between them, the faults end and the cluster recovers
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
@@ -202,9 +207,7 @@ impl Experiment {
         if system != System::Tercet {
             let mut testbed = self.start_testbed(system)?;
             self.preload(system, &*testbed)?;
-            return self.run_rounds(&mut *testbed, |testbed| {
-                self.measure_round(system, testbed, |_| Ok(Vec::new()))
-            });
+            return self.run_rounds(&mut *testbed, |testbed| self.measure_load(system, testbed));
         }
         match self.packet_loss {
             Some(_) => run_in_network_namespace(|| self.run_tercet()),
@@ -218,7 +221,7 @@ impl Experiment {
         if let Some(size) = self.ballast {
             write_ballast(&testbed, size)?;
         }
-        if self.load.rate > 0 || self.measure_fetches {
+        if self.load.rate > 0 || self.surge_factor.is_some() || self.measure_fetches {
             testbed.wait_for_idle_storage();
         }
         let tail =
@@ -244,13 +247,24 @@ impl Experiment {
                 (_, Some(duration)) => random_pauses::measure_round(self, testbed, duration),
                 _ if self.measure_disk => disk_usage::measure_round(self, testbed),
                 _ if self.measure_fetches => cold::measure_round(self, testbed),
-                _ => self.measure_round(system, testbed, |_| Ok(Vec::new())),
+                _ => self.measure_load(system, testbed),
             }?;
             report.add_measurements(
                 successor_wait.map(|duration| ("successor wait s", duration.as_secs_f64())),
             );
             Ok((report, schedule))
         })
+    }
+
+    fn measure_load(
+        &self,
+        system: System,
+        testbed: &mut dyn Testbed,
+    ) -> anyhow::Result<(Report, ScheduleResult)> {
+        match self.surge_factor {
+            Some(factor) => surge::measure_round(self, system, testbed, factor.into()),
+            None => self.measure_round(system, testbed, |_| Ok(Vec::new())),
+        }
     }
 
     fn run_rounds<T: Testbed + ?Sized>(

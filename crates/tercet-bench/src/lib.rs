@@ -23,6 +23,7 @@ pub mod resources;
 mod scaling;
 pub mod statistics;
 pub mod suite;
+mod surge;
 mod takeover;
 mod takeover_steps;
 pub mod testbed;

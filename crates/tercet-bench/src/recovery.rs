@@ -33,6 +33,10 @@ struct Window {
 }
 
 impl Window {
+    fn is_late(&self) -> bool {
+        self.late_count * 100 > self.request_count * MAX_LATE_PERCENT
+    }
+
     fn add(&mut self, other: Self) {
         self.request_count += other.request_count;
         self.late_count += other.late_count;
@@ -67,9 +71,7 @@ impl Timeline {
 
     /// Returns the total length of the late windows in `indexes`.
     fn sum_late_seconds(&self, indexes: Range<u32>) -> f64 {
-        let late_windows = (self.0.range(indexes)).filter(|(_, window)| {
-            window.late_count * 100 > window.request_count * MAX_LATE_PERCENT
-        });
+        let late_windows = self.0.range(indexes).filter(|(_, window)| window.is_late());
         (WINDOW_DURATION * late_windows.count() as u32).as_secs_f64()
     }
 
@@ -82,11 +84,21 @@ fn get_window_index(offset: Duration) -> u32 {
     (offset.as_millis() / WINDOW_DURATION.as_millis()) as u32
 }
 
-/// Returns the total length of the late windows of all slots before `end_offset`.
-pub fn sum_late_seconds_before(report: &Report, end_offset: Duration) -> f64 {
+fn merge_timelines(report: &Report) -> Timeline {
     let mut timeline = report.affected_timeline.clone();
     timeline.merge(&report.unaffected_timeline);
-    timeline.sum_late_seconds(0..get_window_index(end_offset))
+    timeline
+}
+
+/// Returns the total length of the late windows of all slots before `end_offset`.
+pub fn sum_late_seconds_before(report: &Report, end_offset: Duration) -> f64 {
+    merge_timelines(report).sum_late_seconds(0..get_window_index(end_offset))
+}
+
+/// Returns the end of the last late window of all slots, or zero.
+pub fn find_last_late_offset(report: &Report) -> Duration {
+    let last_window = merge_timelines(report).0.into_iter().rfind(|(_, window)| window.is_late());
+    last_window.map_or(Duration::ZERO, |(index, _)| WINDOW_DURATION * (index + 1))
 }
 
 /// Returns the figures for a fault at `fault_offset` from the end of the warm-up.

@@ -8,7 +8,7 @@ mod worker;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Barrier, OnceLock, mpsc};
 use std::time::{Duration, Instant, SystemTime};
@@ -99,12 +99,23 @@ pub enum WaitAof {
     Separate,
 }
 
+/// A part of an open loop that has another rate.
+#[derive(Clone, Debug)]
+pub struct Surge {
+    pub rate: f64,
+    /// From the end of the warm-up.
+    pub offsets: Range<Duration>,
+}
+
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Load")]
 pub struct LoadConfig {
     /// Operations per second, with Poisson arrivals; 0 selects a closed loop
     #[arg(long, default_value_t = 0)]
     pub rate: u64,
+
+    #[arg(skip)]
+    pub surge: Option<Surge>,
 
     /// Length of the measurement. Above 1 s it is rounded up to whole seconds
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
@@ -180,6 +191,11 @@ impl LoadConfig {
     fn get_thread_count(&self) -> usize {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         self.threads.map_or((core_count / 3).max(1), usize::from).min(self.connections.get())
+    }
+
+    fn get_rate(&self, offset: Duration) -> f64 {
+        let surge = self.surge.as_ref().filter(|surge| surge.offsets.contains(&offset));
+        surge.map_or(self.rate as f64, |surge| surge.rate)
     }
 
     fn get_timeout(&self) -> Duration {

@@ -116,7 +116,7 @@ impl<'a, W: Workload> Worker<'a, W> {
         );
         self.recorder.start_time = start_time;
         let end_time = start_time + self.config.get_rounded_duration();
-        let mean_interval_seconds = self.config.get_thread_count() as f64 / self.config.rate as f64;
+        let thread_count = self.config.get_thread_count() as f64;
         // The second term lets every connection be busy while each node has a partial pipeline queued.
         let depth = self.config.pipeline.get();
         let closed_loop_count =
@@ -139,7 +139,9 @@ impl<'a, W: Workload> Worker<'a, W> {
                 while arrival_time <= now.min(end_time) {
                     self.recorder.record_lag(now - arrival_time);
                     self.generate_request(arrival_time);
-                    let interval_seconds = mean_interval_seconds * self.rng.sample::<f64, _>(Exp1);
+                    let rate =
+                        self.config.get_rate(arrival_time.saturating_duration_since(start_time));
+                    let interval_seconds = thread_count / rate * self.rng.sample::<f64, _>(Exp1);
                     arrival_time += Duration::from_secs_f64(interval_seconds);
                 }
                 self.is_draining |= now >= end_time;
@@ -480,7 +482,10 @@ impl<'a, W: Workload> Worker<'a, W> {
     fn fail_request(&mut self, mut request: Request<W::Operation>, cause: &str) {
         if request.operation.take().is_some() {
             self.outstanding_count -= 1;
-            if !self.recorder.record_failure(request.routing, request.intended_time, cause) {
+            if !self.recorder.record_failure(request.routing, request.intended_time, cause)
+ // In a surge every slot has failures, and its probes would take the place of the load.
+ || self.config.surge.is_some()
+            {
                 return;
             }
             request.routing = Routing::new(request.routing.slot, false);

@@ -39,6 +39,15 @@ pub(super) const POPULATION_CASES: &[Case] = &[
     ("quarter-doubling", ALONE, "--double-compute-nodes 5s --disk-iops 3000 --memory-percent 25"),
 ];
 
+/// In each case, one request or pipeline for every connection takes longer than the clients' timeout.
+#[rustfmt::skip]
+pub(super) const OVERLOAD_CASES: &[Case] = &[
+    ("commands", ALONE, "--connections 15000"),
+    ("pipelines", ALONE, "--connections 6000 --pipeline 16"),
+    ("scripts", ALONE, "--connections 1000 --command 'EVALSHA \"for i = 1, 1e5 do end return 1\" 1 key:<key> => 1'"),
+    ("large-writes", ALONE, "--connections 1000 --keys 1000 --value-size 100000 --command 'SET key:<key> <value> => OK'"),
+];
+
 macro_rules! with_string_reads {
     ($flags:literal) => {
         concat!(

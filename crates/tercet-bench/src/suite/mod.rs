@@ -9,8 +9,8 @@ use anyhow::ensure;
 use clap::ValueEnum;
 
 use self::cases::{
-    COLD_CASES, Case, LATENCY_CASES, MEMORY_CASES, POPULATION_CASES, RECOVERY_CASES,
-    TAKEOVER_CASES, THROUGHPUT_CASES,
+    COLD_CASES, Case, LATENCY_CASES, MEMORY_CASES, OVERLOAD_CASES, POPULATION_CASES,
+    RECOVERY_CASES, TAKEOVER_CASES, THROUGHPUT_CASES,
 };
 use crate::experiment::{Experiment, System};
 use crate::plot::{draw_bars, draw_series};
@@ -29,6 +29,8 @@ enum Suite {
     Takeover,
     /// Tail latency with a 1 ms round trip between zones, healthy and degraded
     Latency,
+    /// Goodput at ten times the capacity, and the time to recover from that
+    Overload,
     /// Closed-loop throughput and operations per CPU-second
     Throughput,
     /// RAM per key or member
@@ -109,6 +111,13 @@ impl SuiteConfig {
                 Suite::Latency => self.run_cases(
                     "--rate 300000 --duration 5m --zone-round-trip 1ms --threads 8 --pin-threads",
                     LATENCY_CASES,
+                    &mut add_result,
+                ),
+                Suite::Overload => self.run_cases(
+                    // The generator can offer ten times the capacity of one event loop.
+                    "--surge 10 --duration 20s --compute-nodes 1 --storage-nodes 3 \
+                     --compute-threads 1 --players 50000 --leaderboard-members 50000 --threads 5",
+                    OVERLOAD_CASES,
                     &mut add_result,
                 ),
                 Suite::Throughput => {
@@ -194,7 +203,7 @@ impl SuiteConfig {
                 |report| report.max_unavailability_seconds,
                 &path,
             ),
-            Suite::Latency | Suite::Cold => {
+            Suite::Latency | Suite::Cold | Suite::Overload => {
                 let first_runs: Vec<_> =
                     group_by_label(reports).iter().map(|(_, runs)| runs[0].clone()).collect();
                 draw_series(&first_runs, &path)
