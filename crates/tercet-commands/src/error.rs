@@ -4,6 +4,8 @@ use std::borrow::Cow;
 
 use tercet_resp::ReplyWriter;
 
+use crate::Refusal;
+
 pub type CommandResult<T = ()> = Result<T, CommandError>;
 
 /// The most bytes of a client's input that an unknown-command error repeats.
@@ -19,16 +21,10 @@ pub enum CommandError {
     #[error("WRONGTYPE Operation against a key holding the wrong kind of value")]
     WrongType,
     /// The caller did not load what [`crate::CommandSpec::visit_requirements`] lists.
-    #[error("TRYAGAIN Key is not loaded yet")]
+    #[error("{}", Refusal::NotResident)]
     NotResident,
-    #[error("MOVED {slot} {host}:{port}")]
-    Moved { slot: u16, host: Box<str>, port: u16 },
-    #[error("TRYAGAIN {0}")]
-    TryAgain(Cow<'static, str>),
-    #[error("CLUSTERDOWN Slot {slot} cannot reach storage in two zones")]
-    ClusterDown { slot: u16 },
-    #[error("BUSY {0}")]
-    Busy(Cow<'static, str>),
+    #[error(transparent)]
+    Refused(Refusal),
     /// The only error after which a write may take effect.
     #[error("UNKNOWNOUTCOME {0}")]
     UnknownOutcome(Cow<'static, str>),
@@ -56,11 +52,17 @@ pub enum CommandError {
 }
 
 impl CommandError {
-    /// Whether clients may send the command again by themselves. Such an error promises that
-    /// neither the command nor a later one of its pipeline was executed on its slot.
+    /// The cause of an error after which clients may send the command again by themselves.
+    pub fn get_refusal(&self) -> Option<&Refusal> {
+        match self {
+            Self::NotResident => Some(&Refusal::NotResident),
+            Self::Refused(refusal) => Some(refusal),
+            _ => None,
+        }
+    }
+
     pub fn is_retryable(&self) -> bool {
-        use CommandError::*;
-        matches!(self, NotResident | Moved { .. } | TryAgain(_) | ClusterDown { .. } | Busy(_))
+        self.get_refusal().is_some()
     }
 
     pub fn write_to(&self, reply: &mut ReplyWriter) {
@@ -106,6 +108,15 @@ impl CommandError {
 fn truncate_text(bytes: &[u8], max_length: usize) -> Cow<'_, str> {
     let length = bytes.iter().take(max_length).take_while(|&&byte| byte != 0).count();
     String::from_utf8_lossy(&bytes[..length])
+}
+
+impl From<Refusal> for CommandError {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::NotResident => Self::NotResident,
+            refusal => Self::Refused(refusal),
+        }
+    }
 }
 
 impl From<&'static str> for CommandError {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use quanta::Instant;
-use tercet_commands::{CommandError, CommandResult};
+use tercet_commands::{CommandResult, Refusal};
 use tercet_log::Slot;
 
 /// A script that has used up at least one time slice.
@@ -50,6 +50,6 @@ impl RunningScripts {
         let subject = slot.map_or("Redis".to_owned(), |slot| format!("Slot {slot}"));
         let family = script.get_family();
         let message = format!("{subject} is busy running a script. You can call {family} KILL.");
-        Err(CommandError::Busy(message.into()))
+        Err(Refusal::Busy(message.into()).into())
     }
 }

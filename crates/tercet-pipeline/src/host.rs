@@ -1,6 +1,6 @@
 //! What a decision can ask about its connection and node.
 
-use tercet_commands::CommandError;
+use tercet_commands::Refusal;
 use tercet_log::{Slot, Time};
 
 use crate::{ClientProfile, SlotObstacle, SlotRecovery};
@@ -46,11 +46,11 @@ pub trait Host {
     /// release can wait for a large record.
     fn find_release_time(&self, slot: Slot, now: Time) -> Option<Time>;
     /// The MOVED for a slot that another node serves.
-    fn find_redirect(&self, slot: Slot) -> Option<CommandError>;
+    fn find_redirect(&self, slot: Slot) -> Option<Refusal>;
     /// If the map is stale, a MOVED to a node of another zone.
-    fn find_fallback_redirect(&self, slot: Slot) -> Option<CommandError>;
-    /// Whether `error` is a redirect that names a failed node.
-    fn is_target_down(&self, error: &CommandError) -> bool;
+    fn find_fallback_redirect(&self, slot: Slot) -> Option<Refusal>;
+    /// Whether `cause` is a redirect that names a failed node.
+    fn is_target_down(&self, cause: &Refusal) -> bool;
     fn get_recovery(&self, slot: Slot, now: Time) -> SlotRecovery;
     /// Whether a node left requests unanswered in the slot's last failure, without closing their
     /// connections: a failed owner whose process may still exist, or this node while it lacked leases.

@@ -19,11 +19,13 @@ mod route;
 mod state;
 mod wait;
 
+pub use tercet_commands::Refusal;
+
 pub use self::host::{ConnectionState, Host};
 pub use self::order::*;
 pub use self::profile::*;
 pub(crate) use self::refusal::RefusalContext;
-pub use self::refusal::make_unserved_error;
+pub use self::refusal::RefusedRequest;
 pub use self::reload::{RedirectLoop, WatchHistory};
 pub use self::retry_window::{FailoverRetry, SlotRecovery, make_retry_window_error};
 pub use self::route::*;

@@ -3,8 +3,8 @@
 //! The rule is the same for every cause: a library gets a retryable error only if all that it then
 //! sends again was not executed.
 
-use tercet_commands::CommandError;
-use tercet_log::{Slot, Time};
+use tercet_commands::{CommandError, Refusal};
+use tercet_log::Time;
 
 use crate::{ClientProfile, DocumentedError, Host, PipelineState, PrecedingWrite};
 
@@ -12,6 +12,9 @@ use crate::{ClientProfile, DocumentedError, Host, PipelineState, PrecedingWrite}
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RefusalContext {
     pub preceding_write: PrecedingWrite,
+    /// The request is a write that may have waited in this node during a pause and a takeover, so its
+    /// retry could follow the client's later writes.
+    pub may_be_overtaken: bool,
     /// The request is a part of a transaction, which has one slot and one outcome.
     pub is_transaction: bool,
     /// The cause is a redirect that names a failed node.
@@ -26,38 +29,34 @@ pub(crate) fn make_unretried_error(reason: &str) -> CommandError {
 }
 
 impl ClientProfile {
-    /// The reply to a request that `cause` has refused.
-    pub(crate) fn choose_error(
-        &self,
-        cause: &CommandError,
-        context: RefusalContext,
-    ) -> CommandError {
-        let is_redirect = matches!(cause, CommandError::Moved { .. });
-        // A library may repeat a pipeline only if all its errors have the same text.
-        let make_uniform_error =
-            || CommandError::Coded("CLUSTERDOWN The slot's owner or storage is unavailable".into());
+    /// The reply to a request that `cause` has refused. No other function chooses one.
+    pub(crate) fn choose_error(&self, cause: &Refusal, context: RefusalContext) -> CommandError {
+        use Refusal::*;
+        let make_coded_error = |text: String| CommandError::Coded(text.into());
         match cause {
-            _ if !cause.is_retryable() => cause.clone(),
+            _ if context.may_be_overtaken => make_unretried_error(
+                "it may have waited in this node while its slot was taken over",
+            ),
             _ if context.preceding_write != PrecedingWrite::None
-                && self.repeats_executed_writes(is_redirect) =>
+                && self.repeats_executed_writes(cause.is_redirect()) =>
             {
                 self.make_partial_pipeline_error(context.preceding_write)
             }
-            CommandError::ClusterDown { slot }
+            NoQuorum { slot }
                 if self.repeats_writes_after_cluster_down && !context.is_transaction =>
             {
-                CommandError::TryAgain(
-                    format!("Slot {slot} cannot reach storage in two zones").into(),
-                )
+                make_coded_error(format!("TRYAGAIN Slot {slot} cannot reach storage in two zones"))
             }
-            CommandError::ClusterDown { .. } if self.scatters_retries => make_uniform_error(),
-            CommandError::Moved { .. } if self.scatters_retries && context.is_target_down => {
-                make_uniform_error()
+            // It repeats a pipeline only if all its errors have the same text.
+            NoOwner { .. } | NoQuorum { .. } | Moved { .. }
+                if self.scatters_retries && (context.is_target_down || !cause.is_redirect()) =>
+            {
+                make_coded_error("CLUSTERDOWN The slot's owner or storage is unavailable".into())
             }
-            CommandError::Moved { slot, host, port } if context.needs_ask => {
-                CommandError::Coded(format!("ASK {slot} {host}:{port}").into())
+            Moved { slot, host, port } if context.needs_ask => {
+                make_coded_error(format!("ASK {slot} {host}:{port}"))
             }
-            _ => cause.clone(),
+            _ => cause.clone().into(),
         }
     }
 
@@ -73,43 +72,21 @@ impl ClientProfile {
     }
 
     /// Whether `cause` can make the library repeat the later requests of its pipeline, for all slots.
-    pub(crate) fn repeats_later_requests(&self, cause: &CommandError) -> bool {
-        use CommandError::{ClusterDown, NotResident, TryAgain};
+    pub(crate) fn repeats_later_requests(&self, cause: &Refusal) -> bool {
         self.repeats_pipeline_after_first_error
-            && matches!(cause, NotResident | TryAgain(_) | ClusterDown { .. })
+            && !matches!(cause, Refusal::Moved { .. } | Refusal::Busy(_))
     }
 }
 
-/// Why a slot has not admitted a request in time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Unavailability {
-    /// No node is known to serve it.
-    NoOwner,
-    /// The same, long after this node has served it.
-    Lost,
-    NoQuorum,
-    Locked,
-}
-
-impl Unavailability {
-    /// The error that refuses the request, and the rest of its pipeline.
-    pub fn choose_cause(self, host: &impl Host, slot: Slot) -> CommandError {
-        let profile = host.get_profile();
-        let needs_redirect =
-            self == Self::Lost || (self == Self::NoQuorum && profile.stays_after_cluster_down);
-        let redirect = needs_redirect.then(|| host.find_fallback_redirect(slot)).flatten();
-        redirect.unwrap_or_else(|| match self {
-            Self::NoQuorum => CommandError::ClusterDown { slot },
-            Self::NoOwner | Self::Lost if profile.scatters_retries => {
-                CommandError::ClusterDown { slot }
-            }
-            Self::NoOwner | Self::Lost | Self::Locked => make_unserved_error(slot),
-        })
-    }
-}
-
-pub fn make_unserved_error(slot: Slot) -> CommandError {
-    CommandError::TryAgain(format!("Slot {slot} is changing owner").into())
+/// A request that is about to get its error.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RefusedRequest {
+    /// This depends on its command, and is true for any EXEC.
+    pub may_write: bool,
+    /// It is a part of a transaction.
+    pub is_transaction: bool,
+    /// No later request has started, so the connection can be closed instead.
+    pub is_last: bool,
 }
 
 impl PipelineState {
@@ -130,45 +107,30 @@ impl PipelineState {
     }
 
     /// The reply to the current request, which `cause` has kept from executing. `None` closes the
-    /// connection instead, which needs `is_last_reply`: no later request has started.
+    /// connection instead.
     #[cold]
     pub fn choose_reply(
         &mut self,
         host: &impl Host,
-        cause: &CommandError,
-        is_transaction: bool,
-        is_last_reply: bool,
+        cause: &Refusal,
+        request: RefusedRequest,
         now: Time,
     ) -> Option<CommandError> {
-        let (profile, is_redirect) =
-            (host.get_profile(), matches!(cause, CommandError::Moved { .. }));
+        let profile = host.get_profile();
         let context = RefusalContext {
             preceding_write: self.get_preceding_write(profile),
-            is_transaction,
+            may_be_overtaken: request.may_write
+                && profile.leaves_silent_node
+                && self.route.backlog.may_predate_loss(host.get_last_loss_time())
+                && !host.are_requests_recent(now),
+            is_transaction: request.is_transaction,
             is_target_down: host.is_target_down(cause),
-            needs_ask: matches!(*cause, CommandError::Moved { slot, .. } if self.needs_ask_redirect(host, slot, now)),
+            needs_ask: matches!(*cause, Refusal::Moved { slot, .. } if self.needs_ask_redirect(host, slot, now)),
         };
-        let may_close = is_last_reply && host.get_connection_state().is_replaceable();
-        let must_close = cause.is_retryable()
-            && self.would_repeat_write(host, is_redirect)
+        let may_close = request.is_last && host.get_connection_state().is_replaceable();
+        let must_close = self.would_repeat_write(host, cause.is_redirect())
             && self.executed_writes.handle_refusal(profile, may_close);
         (!must_close).then(|| profile.choose_error(cause, context))
-    }
-
-    /// Call before [`Self::choose_reply`] for a write. If it may have waited in this node during a pause
-    /// and a takeover, its retry could follow the client's later writes. Returns the error for that case.
-    pub fn find_overtaken_write_error(
-        &self,
-        host: &impl Host,
-        cause: &CommandError,
-        now: Time,
-    ) -> Option<CommandError> {
-        let reason = "it may have waited in this node while its slot was taken over";
-        let may_be_overtaken = cause.is_retryable()
-            && host.get_profile().leaves_silent_node
-            && self.route.backlog.may_predate_loss(host.get_last_loss_time())
-            && !host.are_requests_recent(now);
-        may_be_overtaken.then(|| make_unretried_error(reason))
     }
 
     /// Whether the client may still be writing a pipeline, which it would repeat after a reset.

@@ -3,13 +3,13 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, ServerCommand};
+use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, Refusal, ServerCommand};
 use tercet_log::{Slot, Time};
 
 use crate::order::{ExecutedWrites, Refusals};
 use crate::retry_window::RetryWindow;
 use crate::route::RouteState;
-use crate::{Callers, Host, SlotScope};
+use crate::{Callers, Host, RefusedRequest, SlotScope};
 
 /// How a request ended, as far as later requests depend on it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -17,7 +17,7 @@ pub enum Outcome {
     /// It has a reply after which no client repeats it. A commit may still be pending.
     Completed,
     /// It was not executed, and a client may send it again.
-    Refused(CommandError),
+    Refused(Refusal),
     /// It may take effect, or not.
     Unknown,
 }
@@ -26,8 +26,7 @@ impl Outcome {
     pub fn from_error(error: &CommandError) -> Self {
         match error {
             CommandError::UnknownOutcome(_) => Self::Unknown,
-            _ if error.is_retryable() => Self::Refused(error.clone()),
-            _ => Self::Completed,
+            _ => error.get_refusal().cloned().map_or(Self::Completed, Self::Refused),
         }
     }
 }
@@ -114,7 +113,7 @@ impl PipelineState {
             Callers::Several => false,
         };
         if !is_same_caller {
-            self.refusals.remove_write_error();
+            self.refusals.remove_refused_write();
         }
         Ok(())
     }
@@ -122,7 +121,7 @@ impl PipelineState {
     /// Call before the current request uses `slot`, which it may not have declared.
     #[inline]
     pub fn admit_slot(&mut self, slot: Slot) -> CommandResult {
-        self.refusals.check_slot(slot)
+        Ok(self.refusals.check_slot(slot)?)
     }
 
     /// Call before a message is published. It must not announce a write that was refused or lost.
@@ -142,23 +141,23 @@ impl PipelineState {
         self.refusals.contains(scope)
     }
 
-    /// Refuses the rest of the pipeline's requests in `scope`, if clients retry `cause`, and whatever
-    /// else the library would repeat. The caller may hold a slot's lock.
+    /// Refuses the rest of the pipeline's requests in `scope`, and whatever else the library would
+    /// repeat. The caller may hold a slot's lock.
     #[cold]
     pub fn refuse(
         &mut self,
         host: &impl Host,
         scope: Option<SlotScope>,
-        cause: &CommandError,
+        cause: &Refusal,
         now: Time,
     ) {
         let profile = host.get_profile();
-        scope.inspect(|&scope| self.refusals.record_error(scope, cause));
+        scope.inspect(|&scope| self.refusals.record_refusal(scope, cause));
         if profile.repeats_later_requests(cause) {
-            self.refusals.record_error(SlotScope::All, cause);
+            self.refusals.record_refusal(SlotScope::All, cause);
         }
         // More of the pipeline may arrive after the refusal ends, so forwarding is suspended too.
-        if let (Some(_), &CommandError::Moved { slot, .. }) = (scope, cause) {
+        if let (Some(_), &Refusal::Moved { slot, .. }) = (scope, cause) {
             self.route.record_redirect(slot, now);
             self.refusals.must_withhold_redirect |= profile.reorders_on_first_redirect;
         }
@@ -179,7 +178,7 @@ impl PipelineState {
             Outcome::Refused(cause) => {
                 self.refuse(host, scope, cause, now);
                 if may_write {
-                    self.refusals.record_write_error(cause);
+                    self.refusals.record_refused_write(cause);
                 }
             }
             Outcome::Unknown => self.record_unknown_outcome(),
@@ -202,9 +201,8 @@ impl PipelineState {
         self.executed_writes.record_request(slot);
         self.handle_outcome(host, (Some(SlotScope::One(slot)), may_write), outcome, now);
         if let Outcome::Refused(cause) = outcome {
-            return self
-                .choose_reply(host, cause, false, false, now)
-                .filter(|error| error != cause);
+            let request = RefusedRequest { may_write, ..Default::default() };
+            return self.choose_reply(host, cause, request, now);
         }
         if may_write {
             self.record_write(slot);

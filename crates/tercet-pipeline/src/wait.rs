@@ -5,10 +5,9 @@
 
 use std::time::Duration;
 
-use tercet_commands::CommandError;
+use tercet_commands::Refusal;
 use tercet_log::{Slot, Time};
 
-use crate::refusal::Unavailability;
 use crate::{ClientProfile, FailoverRetry, Host, PipelineState, SlotScope};
 
 /// Below the shortest default timeout of a client (250 ms).
@@ -80,6 +79,30 @@ pub enum SlotObstacle {
     },
 }
 
+/// Why a slot has not admitted a request in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Unavailability {
+    /// No node is known to serve it.
+    NoOwner,
+    /// The same, long after this node has served it.
+    Lost,
+    NoQuorum,
+    Locked,
+}
+
+impl Unavailability {
+    fn find_refusal(self, host: &impl Host, slot: Slot) -> Refusal {
+        let needs_redirect = self == Self::Lost
+            || (self == Self::NoQuorum && host.get_profile().stays_after_cluster_down);
+        let redirect = needs_redirect.then(|| host.find_fallback_redirect(slot)).flatten();
+        redirect.unwrap_or(match self {
+            Self::NoOwner | Self::Lost => Refusal::NoOwner { slot },
+            Self::NoQuorum => Refusal::NoQuorum { slot },
+            Self::Locked => Refusal::Locked { slot },
+        })
+    }
+}
+
 /// One request's wait for a slot.
 #[derive(Default)]
 pub struct SlotWait {
@@ -90,7 +113,7 @@ pub struct SlotWait {
 
 impl PipelineState {
     /// Call each time that `obstacle` keeps `slot` from admitting the current request. Returns how
-    /// long to wait at most for a wake-up, or the error that now refuses the rest of the pipeline.
+    /// long to wait at most for a wake-up, or what now refuses the rest of the pipeline.
     pub fn decide_wait(
         &mut self,
         host: &impl Host,
@@ -98,7 +121,7 @@ impl PipelineState {
         slot: Slot,
         obstacle: SlotObstacle,
         now: Time,
-    ) -> Result<(WaitReason, Duration), CommandError> {
+    ) -> Result<(WaitReason, Duration), Refusal> {
         let release_time = host.find_release_time(slot, now);
         let is_unserved = matches!(obstacle, SlotObstacle::Unserved { .. });
         let result = match is_unserved.then(|| host.find_redirect(slot)).flatten() {
@@ -110,7 +133,7 @@ impl PipelineState {
                     {
                         host.record_outage(slot);
                     }
-                    unavailability.choose_cause(host, slot)
+                    unavailability.find_refusal(host, slot)
                 })
             }
         };

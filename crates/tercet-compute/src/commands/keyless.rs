@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rustix::io::ioctl_fionread;
-use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, ServerCommand};
+use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, Refusal, ServerCommand};
 use tercet_pipeline::UnconfirmedError;
 use tercet_pipeline::WaitReason;
 
@@ -140,7 +140,7 @@ impl SessionState {
                 let error =
                     self.find_retryable_error(retry).await.ok_or(make_unconfirmed_error("ERR"))?;
                 // If the command may write, this refuses the rest of its pipeline.
-                let refusal = CommandError::TryAgain(error.to_string().into());
+                let refusal = Refusal::Interrupted(error.to_string().into()).into();
                 self.refuse_scope(self.operation_scope, &refusal);
                 return Err(error);
             }

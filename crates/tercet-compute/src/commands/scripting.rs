@@ -9,9 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use corosensei::Yielder;
 use corosensei::stack::DefaultStack;
-use tercet_commands::{
-    CommandError, CommandFlags, CommandResult, CommandSpec, Handler, ServerCommand,
-};
+use tercet_commands::{CommandFlags, CommandResult, CommandSpec, Handler, Refusal, ServerCommand};
 use tercet_pipeline::WaitReason;
 use tercet_resp::ReplyWriter;
 use tercet_scripting::{
@@ -67,7 +65,7 @@ impl ServerContext<'_> {
             Some(runner) => runner,
             None if node.running_scripts.0.lock().len() >= MAX_SUSPENDED_SCRIPTS => {
                 let message = format!("{MAX_SUSPENDED_SCRIPTS} scripts are already running");
-                return Err(CommandError::Busy(message.into()));
+                return Err(Refusal::Busy(message.into()).into());
             }
             None => Box::new(ScriptRunner {
                 stack: DefaultStack::new(REQUIRED_STACK_BYTES)

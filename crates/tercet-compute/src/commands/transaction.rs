@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use quanta::Instant;
-use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec, Handler};
+use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec, Handler, Refusal};
 use tercet_log::Slot;
 use tercet_pipeline::{SlotScope, WaitReason};
 
@@ -366,7 +366,7 @@ impl ServerContext<'_> {
         };
         let mut result = self.attach_slot(slot, access, &[&watches.commands]).await;
         if result.is_ok() && self.try_validate_watches(slot, &watches) != Some(true) {
-            result = Err(CommandError::TryAgain("A watched key may have changed".into()));
+            result = Err(Refusal::Interrupted("A watched key may have changed".into()).into());
         }
         self.session.watches = Some(watches);
         result

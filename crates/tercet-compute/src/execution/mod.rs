@@ -9,14 +9,13 @@ use std::sync::Arc;
 
 use tercet_commands::{
     CommandError, CommandFlags, CommandResult, CommandSpec, Context, EventClasses, EventSink,
-    Outcome,
+    Outcome, Refusal,
 };
 use tercet_data::Transaction;
 use tercet_data::effect::{Modification, decode_modified_keys};
 use tercet_log::lease_holder::ClockOffset;
 use tercet_log::writer::COMMIT_TIMEOUT;
 use tercet_log::{Record, RecordKind, Slot};
-pub(crate) use tercet_pipeline::make_unserved_error;
 use tercet_resp::ReplyWriter;
 
 pub(crate) use self::residency::{MissingKeys, prefetch_requests};
@@ -40,6 +39,10 @@ const MAX_UNDONE_BYTES: usize = 64 << 10;
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
 const KEY_TOTALS: [Total; 3] = [Total::KeyspaceHits, Total::KeyspaceMisses, Total::ExpiredKeys];
 
+pub(crate) fn make_unserved_error(slot: Slot) -> CommandError {
+    Refusal::NoOwner { slot }.into()
+}
+
 impl CommitDependency {
     /// The reply when the commit cannot be confirmed. A write never gets one that is retried (I7).
     pub fn describe_failure(&self, node: &Node, error: CommitError) -> CommandError {
@@ -58,7 +61,7 @@ impl CommitDependency {
             (false, CommitError::Fenced) => {
                 return node.find_redirect(slot).unwrap_or_else(|| make_unserved_error(slot));
             }
-            (false, CommitError::TimedOut) => return CommandError::ClusterDown { slot },
+            (false, CommitError::TimedOut) => return Refusal::NoQuorum { slot }.into(),
         };
         CommandError::UnknownOutcome(message.into())
     }

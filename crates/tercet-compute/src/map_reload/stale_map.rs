@@ -5,7 +5,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use tercet_commands::{CommandError, CommandResult};
+use tercet_commands::{CommandError, CommandResult, Refusal};
 use tercet_log::{Slot, SlotRange, Time};
 use tokio::time::sleep;
 
@@ -102,7 +102,7 @@ pub(crate) fn check_map_request(node: &Node, client: &Client) -> CommandResult {
 }
 
 /// If this node hears from no controller, a MOVED to a node of another zone, whose map may be newer.
-pub(crate) fn find_fallback_redirect(node: &Node, slot: Slot) -> Option<CommandError> {
+pub(crate) fn find_fallback_redirect(node: &Node, slot: Slot) -> Option<Refusal> {
     if !node.continuity.is_map_stale.load(Relaxed) {
         return None;
     }
@@ -114,5 +114,5 @@ pub(crate) fn find_fallback_redirect(node: &Node, slot: Slot) -> Option<CommandE
         peers.filter(|peer| peer.zone != *own_zone && !peer.is_down).choose(&mut rand::rng())?;
     node.continuity.fallback_time.store(read_time());
     let (host, port) = split_address(&peer.address);
-    Some(CommandError::Moved { slot, host: host.into(), port })
+    Some(Refusal::Moved { slot, host: host.into(), port })
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use crossbeam_utils::atomic::AtomicCell;
 use tercet_cluster::Topology;
-use tercet_commands::CommandError;
+use tercet_commands::{CommandError, Refusal};
 use tercet_controller_client::ControllerClient;
 use tercet_log::{NodeId, Slot, Time};
 use tercet_net::Network;
@@ -184,14 +184,14 @@ impl Node {
 
     /// The MOVED error for `slot`, if another node is known to be its owner.
     pub fn find_redirect(&self, slot: Slot) -> Option<CommandError> {
+        self.find_move(slot).map(Into::into)
+    }
+
+    pub fn find_move(&self, slot: Slot) -> Option<Refusal> {
         let topology = self.get_routing_topology();
         let id = self.find_owner(&topology, slot)?;
         let (host, port) = split_address(&topology.compute_nodes[&id].address);
-        (id != self.ownership.node_id).then(|| CommandError::Moved {
-            slot,
-            host: host.into(),
-            port,
-        })
+        (id != self.ownership.node_id).then(|| Refusal::Moved { slot, host: host.into(), port })
     }
 
     pub fn has_peer_with_slots(&self) -> bool {

@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use quanta::Instant;
 use tercet_commands::{
-    CommandError, CommandFlags, CommandResult, CommandSpec, Handler, ServerCommand, find_command,
-    resolve_command,
+    CommandError, CommandFlags, CommandResult, CommandSpec, Handler, Refusal, ServerCommand,
+    find_command, resolve_command,
 };
 use tercet_log::Slot;
 use tercet_pipeline::{Outcome, Route, WaitReason};
@@ -100,7 +100,7 @@ impl Batch {
         }
         state.client.activity.last_command.set(spec.index as u64 + 1);
         let slot = self.validate_command(state, spec, arguments).map_err(|error| match error {
-            CommandError::Moved { slot, .. } if replies.is_empty() => {
+            CommandError::Refused(Refusal::Moved { slot, .. }) if replies.is_empty() => {
                 state.break_redirect_loop(slot).err().unwrap_or(error)
             }
             _ => error,

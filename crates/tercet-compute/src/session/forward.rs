@@ -122,7 +122,7 @@ impl SessionState {
         {
             let (pipeline, host) = self.borrow_pipeline();
             pipeline.record_self_redirect(&host, slot, &redirect, now);
-            return Decision::Redirect(redirect);
+            return Decision::Redirect(redirect.into());
         }
         let decision = (forwarding != Forwarding::Redirect).then(|| self.collect_pipeline(input));
         decision.flatten().unwrap_or_else(|| Decision::Redirect(self.redirect_slot(slot)))

@@ -13,7 +13,7 @@ use std::task::Poll;
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::future::join_all;
 use tercet_cluster::{ComputeNode, Topology};
-use tercet_commands::CommandError;
+use tercet_commands::Refusal;
 use tercet_log::{NodeId, Slot};
 use tercet_net::{Connection, Receiver};
 use tercet_pipeline::{Outcome, PARK_TIMEOUT, RETRY_INTERVAL};
@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use super::SessionState;
 use super::operation::{Completion, Operation};
-use super::parking::{expects_redirects, make_disconnection_error};
+use super::parking::expects_redirects;
 use crate::config::split_address;
 use crate::forwarding::{Request, SILENCE_TIMEOUT, Tunnel};
 use crate::replication::{read_clocks, read_time};
@@ -176,11 +176,12 @@ fn parse_outcome(slot: Slot, reply: &[u8]) -> Outcome {
         Some(("UNKNOWNOUTCOME", _)) => return Outcome::Unknown,
         Some(("MOVED", target)) => {
             let (host, port) = split_address(target.rsplit(' ').next().unwrap_or_default());
-            CommandError::Moved { slot, host: host.into(), port }
+            Refusal::Moved { slot, host: host.into(), port }
         }
-        Some(("TRYAGAIN", message)) => CommandError::TryAgain(message.to_owned().into()),
-        Some(("CLUSTERDOWN", _)) => CommandError::ClusterDown { slot },
-        Some(("BUSY", message)) => CommandError::Busy(message.to_owned().into()),
+        _ if text.trim_end() == Refusal::Disconnected.to_string() => Refusal::Disconnected,
+        Some(("TRYAGAIN", message)) => Refusal::Interrupted(message.to_owned().into()),
+        Some(("CLUSTERDOWN", _)) => Refusal::NoQuorum { slot },
+        Some(("BUSY", message)) => Refusal::Busy(message.to_owned().into()),
         _ => return Outcome::Completed,
     })
 }
@@ -301,8 +302,7 @@ impl SessionState {
     /// Replaces the last reply, at `offset`, if the owner has discarded a command that needs MOVED.
     fn redirect_discarded_command(&mut self, slot: Slot, replies: &mut Vec<u8>, offset: usize) {
         if self.client.has_hung_up()
-            && parse_outcome(slot, &replies[offset..])
-                == Outcome::Refused(make_disconnection_error())
+            && parse_outcome(slot, &replies[offset..]) == Outcome::Refused(Refusal::Disconnected)
             && expects_redirects(self.node, &self.client)
         {
             replies.truncate(offset);
@@ -318,7 +318,7 @@ impl SessionState {
             self.cache_forwarded_script(source);
         }
         let outcome = parse_outcome(slot, reply);
-        if matches!(outcome, Outcome::Refused(CommandError::Moved { .. })) {
+        if matches!(outcome, Outcome::Refused(Refusal::Moved { .. })) {
             self.redirect_slot(slot);
         }
         let ((pipeline, host), request) = (self.borrow_pipeline(), (slot, command.is_write));

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Waker;
 
 use tercet_cluster::Placement;
-use tercet_commands::{CommandError, find_command};
+use tercet_commands::{Refusal, find_command};
 use tercet_log::{Slot, Time};
 use tercet_pipeline::{
     ClientProfile, ConnectionState, Host, PipelineState, SlotObstacle, SlotRecovery,
@@ -116,16 +116,16 @@ impl Host for SessionHost<'_> {
             .then(|| self.node.ownership.release_delays.get_last_time(now))
     }
 
-    fn find_redirect(&self, slot: Slot) -> Option<CommandError> {
-        self.node.find_redirect(slot)
+    fn find_redirect(&self, slot: Slot) -> Option<Refusal> {
+        self.node.find_move(slot)
     }
 
-    fn find_fallback_redirect(&self, slot: Slot) -> Option<CommandError> {
+    fn find_fallback_redirect(&self, slot: Slot) -> Option<Refusal> {
         find_fallback_redirect(self.node, slot)
     }
 
-    fn is_target_down(&self, error: &CommandError) -> bool {
-        is_target_down(self.node, error)
+    fn is_target_down(&self, cause: &Refusal) -> bool {
+        is_target_down(self.node, cause)
     }
 
     fn get_recovery(&self, slot: Slot, now: Time) -> SlotRecovery {
@@ -182,9 +182,9 @@ pub(super) fn find_obstacle(error: AdmissionError, holds_other_slot: bool) -> Op
     })
 }
 
-/// Whether `error` is a redirect that names a failed node.
-pub(super) fn is_target_down(node: &Node, error: &CommandError) -> bool {
-    let CommandError::Moved { host, port, .. } = error else { return false };
+/// Whether `cause` is a redirect that names a failed node.
+pub(super) fn is_target_down(node: &Node, cause: &Refusal) -> bool {
+    let Refusal::Moved { host, port, .. } = cause else { return false };
     let topology = node.get_routing_topology();
     let nodes = topology.compute_nodes.values();
     let targets = nodes.filter(|node| split_address(&node.address) == (&**host, *port));

@@ -1,6 +1,6 @@
 //! Replies to a client that has presumably lost its WATCH, or its connection to a slot's owner.
 
-use tercet_commands::{CommandError, CommandResult};
+use tercet_commands::{CommandError, CommandResult, Refusal};
 use tercet_log::Slot;
 
 use super::SessionState;
@@ -35,6 +35,6 @@ impl SessionState {
         let owner =
             Some(&topology.compute_nodes[&id]).filter(|owner| is_endless && !owner.is_down)?;
         let host = split_address(&owner.address).0.into();
-        Some(CommandError::Moved { slot, host, port: owner.replica_port? })
+        Some(Refusal::Moved { slot, host, port: owner.replica_port? }.into())
     }
 }

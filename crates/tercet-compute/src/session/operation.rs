@@ -2,7 +2,7 @@
 
 use std::pin::Pin;
 
-use tercet_commands::{CommandFlags, CommandResult, Handler, ServerCommand};
+use tercet_commands::{CommandFlags, CommandResult, Handler, Refusal, ServerCommand};
 use tercet_pipeline::{Outcome, WaitReason};
 use tercet_resp::ReplyWriter;
 
@@ -13,7 +13,7 @@ use super::reroute::Reroute;
 use crate::clients::Origin;
 use crate::commands::ServerContext;
 use crate::commit_dependency::CommitDependency;
-use crate::execution::{Execution, make_unserved_error};
+use crate::execution::Execution;
 use crate::feed_manager::await_feeds;
 use crate::owned_command::OwnedCommand;
 use crate::replication::{ClockReading, read_clocks, read_time};
@@ -143,7 +143,7 @@ async fn run_command(
             && execution.is_rolled_back()
             && execution.side_effects.irreversible_command.is_none()
             && state.operation_outcome.as_deref()
-                == Some(&Outcome::Refused(make_unserved_error(slot)))
+                == Some(&Outcome::Refused(Refusal::NoOwner { slot }))
         {
             execution.finish()?;
             if Box::pin(state.try_reroute_after_handoff(slot)).await {

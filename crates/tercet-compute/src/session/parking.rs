@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
 
-use tercet_commands::{CommandError, CommandResult};
+use tercet_commands::{CommandError, CommandResult, Refusal};
 use tercet_log::Slot;
 use tercet_pipeline::{
     RETRY_INTERVAL, SlotObstacle, SlotScope, SlotWait, TIMEOUT_CHECK_INTERVAL, WaitReason,
@@ -163,7 +163,7 @@ pub(super) fn abandon_requests(node: &Node, client: &Client) {
 }
 
 pub(super) fn make_disconnection_error() -> CommandError {
-    CommandError::TryAgain("The connection closed before the command was executed".into())
+    Refusal::Disconnected.into()
 }
 
 /// Completes when the task is next woken, for any reason, or after `timeout`.

@@ -2,7 +2,7 @@
 
 use tercet_commands::{CommandError, CommandSpec, Handler, ServerCommand};
 use tercet_log::Slot;
-use tercet_pipeline::{Outcome, SlotScope, defers_refusal};
+use tercet_pipeline::{Outcome, RefusedRequest, SlotScope, defers_refusal};
 use tercet_resp::ReplyWriter;
 
 use super::{Session, SessionState};
@@ -49,8 +49,9 @@ impl SessionState {
 
     /// Refuses the rest of the pipeline's commands in `scope`, if clients retry `error`.
     pub fn refuse_scope(&mut self, scope: Option<SlotScope>, error: &CommandError) {
+        let Some(cause) = error.get_refusal() else { return };
         let (pipeline, host) = self.borrow_pipeline();
-        pipeline.refuse(&host, scope, error, read_time());
+        pipeline.refuse(&host, scope, cause, read_time());
     }
 
     /// Refuses the rest of the pipeline's commands for `slot` with `error`, which it returns.
@@ -79,17 +80,16 @@ impl SessionState {
         cause: &CommandError,
         is_last_reply: bool,
     ) -> Option<CommandError> {
-        let is_transaction =
-            self.transaction.is_some() || self.client.find_last_command().is_some_and(is_exec);
-        let may_write = |spec| is_exec(spec) || Access::from_command(spec) != Access::Read;
-        let is_write = self.client.find_last_command().is_some_and(may_write);
+        let Some(cause) = cause.get_refusal() else { return Some(cause.clone()) };
+        let spec = self.client.find_last_command();
+        let request = RefusedRequest {
+            may_write: spec
+                .is_some_and(|spec| is_exec(spec) || Access::from_command(spec) != Access::Read),
+            is_transaction: self.transaction.is_some() || spec.is_some_and(is_exec),
+            is_last: is_last_reply,
+        };
         let (pipeline, host) = self.borrow_pipeline();
-        if is_write
-            && let Some(error) = pipeline.find_overtaken_write_error(&host, cause, read_time())
-        {
-            return Some(error);
-        }
-        let reply = pipeline.choose_reply(&host, cause, is_transaction, is_last_reply, read_time());
+        let reply = pipeline.choose_reply(&host, cause, request, read_time());
         if reply.is_none() {
             self.client.request_close();
         }

@@ -1,6 +1,6 @@
 //! Dispatches a request again if its slot leaves while it waits, so that it can be forwarded.
 
-use tercet_commands::{CommandError, MAX_INLINE_COST};
+use tercet_commands::{CommandError, MAX_INLINE_COST, Refusal};
 use tercet_log::{Slot, Time};
 use tercet_pipeline::{RETRY_INTERVAL, SlotScope, WaitReason};
 use tercet_resp::encode_request;
@@ -35,7 +35,7 @@ impl SessionState {
     /// Call if the current request got `error` before it executed anything. Returns whether it is
     /// dispatched again.
     pub(super) fn try_reroute(&mut self, error: &CommandError) -> bool {
-        let &CommandError::Moved { slot, .. } = error else { return false };
+        let Some(&Refusal::Moved { slot, .. }) = error.get_refusal() else { return false };
         // A message can get the MOVED of an earlier write to another slot.
         if self.reroute != Reroute::Allowed || self.operation_scope != Some(SlotScope::One(slot)) {
             return false;

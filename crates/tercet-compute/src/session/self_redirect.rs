@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tercet_commands::{CommandError, CommandResult, Handler, resolve_command};
+use tercet_commands::{CommandError, CommandResult, Handler, Refusal, resolve_command};
 use tercet_log::{Slot, Time};
 use tercet_pipeline::{SelfRedirectRetry, WaitReason};
 
@@ -82,7 +82,7 @@ impl Session {
             return Some(0);
         }
         let error = state.try_make_self_redirect(slot, &input[..length], now)?;
-        reject_request(state, &mut self.replies, Some(spec), arguments[0], error);
+        reject_request(state, &mut self.replies, Some(spec), arguments[0], error.into());
         let (client, deadline) = (&self.client, now + REPLACEMENT_DURATION);
         if client.get_profile().self_redirect_retry == SelfRedirectRetry::OnNewConnection {
             let read = (!node.self_redirects.may_retry_on_replica(client)).then(|| {
@@ -106,7 +106,7 @@ impl SessionState {
         slot: Slot,
         request: &[u8],
         now: Time,
-    ) -> Option<CommandError> {
+    ) -> Option<Refusal> {
         let is_new =
             self.node.self_redirects.try_record(self.client.endpoints.remote.ip(), request, now);
         is_new.then(|| self.make_self_redirect(slot))
@@ -124,13 +124,13 @@ impl SessionState {
     pub(super) fn find_return_redirect(&mut self, slot: Slot) -> Option<CommandError> {
         (self.node.slots.is_served(slot) && self.client.get_profile().scatters_retries).then(|| {
             self.expect_replacement(None);
-            self.make_self_redirect(slot)
+            self.make_self_redirect(slot).into()
         })
     }
 
-    fn make_self_redirect(&self, slot: Slot) -> CommandError {
+    fn make_self_redirect(&self, slot: Slot) -> Refusal {
         let (host, port) = split_address(self.node.config.node.advertised_address());
-        CommandError::Moved { slot, host: host.into(), port }
+        Refusal::Moved { slot, host: host.into(), port }
     }
 
     /// Redirects a WATCH for `slot` on a connection that its client is about to replace.
@@ -146,6 +146,6 @@ impl SessionState {
         }
         replacement.redirected_watch = watch;
         self.replacement = Some(replacement);
-        Err(self.refuse_slot(slot, self.make_self_redirect(slot)))
+        Err(self.refuse_slot(slot, self.make_self_redirect(slot).into()))
     }
 }

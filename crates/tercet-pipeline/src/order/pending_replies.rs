@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use tercet_commands::CommandError;
+use tercet_commands::{CommandError, Refusal};
 use tercet_log::{Slot, Time};
 
 use super::{PrecedingWrite, SlotScope};
@@ -25,8 +25,8 @@ pub struct PendingReplies {
     running_scope: Option<SlotScope>,
     /// That of the current request.
     preceding_write: PrecedingWrite,
-    /// The retryable errors that have replaced replies. They must refuse the next requests.
-    errors: BTreeMap<Slot, CommandError>,
+    /// The refusals that have replaced replies. They must refuse the next requests.
+    causes: BTreeMap<Slot, Refusal>,
     /// A write got UNKNOWNOUTCOME, which the [`PipelineState`] does not know yet.
     has_unknown_outcome: bool,
 }
@@ -44,7 +44,7 @@ pub struct PendingRequest {
 /// One pass over the pending replies, in their order.
 #[derive(Default)]
 pub struct FailurePass {
-    errors: BTreeMap<Slot, CommandError>,
+    causes: BTreeMap<Slot, Refusal>,
     written_slot: Option<Slot>,
 }
 
@@ -74,11 +74,11 @@ impl PendingReplies {
         is_reply_pending: bool,
     ) -> Option<CommandError> {
         let is_read = self.running_scope.take().is_none();
-        let error = match executed_scope? {
-            SlotScope::One(slot) => self.errors.get(&slot),
-            SlotScope::All => self.errors.values().next(),
+        let cause = match executed_scope? {
+            SlotScope::One(slot) => self.causes.get(&slot),
+            SlotScope::All => self.causes.values().next(),
         };
-        let error = error.cloned();
+        let error = cause.cloned().map(CommandError::from);
         if error.is_none() && !(is_read && is_reply_pending) {
             self.record_execution(executed_scope?);
         }
@@ -127,7 +127,7 @@ impl PendingReplies {
         profile: &ClientProfile,
         request: PendingRequest,
         failure: Option<CommandError>,
-        is_target_down: impl FnOnce(&CommandError) -> bool,
+        is_target_down: impl FnOnce(&Refusal) -> bool,
     ) -> Option<CommandError> {
         let slot = request.slot;
         let preceding_write = match pass.written_slot == Some(slot) {
@@ -136,19 +136,18 @@ impl PendingReplies {
         };
         pass.written_slot =
             (preceding_write != PrecedingWrite::None || request.is_write).then_some(slot);
-        let error = match pass.errors.get(&slot) {
-            Some(error) => error.clone(),
+        let error = match pass.causes.get(&slot) {
+            Some(cause) => cause.clone().into(),
             None => self.limit_retries(profile, request, failure?),
         };
         self.has_unknown_outcome |= request.is_write;
         self.remove_reply(request);
-        if error.is_retryable() {
-            pass.errors.insert(slot, error.clone());
-            self.errors.insert(slot, error.clone());
-        }
-        let is_target_down = is_target_down(&error);
+        let Some(cause) = error.get_refusal() else { return Some(error) };
+        pass.causes.insert(slot, cause.clone());
+        self.causes.insert(slot, cause.clone());
+        let is_target_down = is_target_down(cause);
         let context = RefusalContext { preceding_write, is_target_down, ..Default::default() };
-        Some(profile.choose_error(&error, context))
+        Some(profile.choose_error(cause, context))
     }
 
     /// The error stays retryable only if every later request that the client would repeat, or that its
@@ -159,13 +158,14 @@ impl PendingReplies {
         PendingRequest { sequence_number, slot, .. }: PendingRequest,
         error: CommandError,
     ) -> CommandError {
+        let Some(cause) = error.get_refusal() else { return error };
         let has_later_execution = [SlotScope::One(slot), SlotScope::All].iter().any(|scope| {
             self.running_scope == Some(*scope)
                 || self.last_executions.get(scope).is_some_and(|&number| number > sequence_number)
         });
         let would_repeat_effect =
-            profile.repeats_later_requests(&error) && self.last_side_effect > sequence_number;
-        if !error.is_retryable() || !(has_later_execution || would_repeat_effect) {
+            profile.repeats_later_requests(cause) && self.last_side_effect > sequence_number;
+        if !has_later_execution && !would_repeat_effect {
             return error;
         }
         let message = format!(
@@ -178,7 +178,7 @@ impl PendingReplies {
     /// Whether [`PipelineState::handle_failed_replies`] has something to do.
     #[inline]
     pub fn has_failures(&self) -> bool {
-        !self.errors.is_empty() || self.has_unknown_outcome
+        !self.causes.is_empty() || self.has_unknown_outcome
     }
 
     pub fn has_unknown_outcome(&self) -> bool {
@@ -198,10 +198,10 @@ impl PipelineState {
         if std::mem::take(&mut replies.has_unknown_outcome) {
             self.record_unknown_outcome();
         }
-        for (slot, error) in std::mem::take(&mut replies.errors) {
+        for (slot, cause) in std::mem::take(&mut replies.causes) {
             // The retry of a write that changed nothing may change something.
-            self.refusals.record_write_error(&error);
-            self.refuse(host, Some(SlotScope::One(slot)), &error, now);
+            self.refusals.record_refused_write(&cause);
+            self.refuse(host, Some(SlotScope::One(slot)), &cause, now);
         }
     }
 }

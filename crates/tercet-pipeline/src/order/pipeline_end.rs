@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use tercet_commands::CommandError;
+use tercet_commands::Refusal;
 use tercet_log::{Slot, Time};
 
 use super::{Refusals, SlotScope};
@@ -159,7 +159,7 @@ impl PipelineEnd {
                     actions.must_close |= state.handle_pipeline_end(&host, buffers.arrival, now);
                 } else {
                     let refusals = &mut state.refusals;
-                    refusals.expire_errors(
+                    refusals.expire_refusals(
                         buffers.sent_bytes,
                         buffers.unsent_bytes,
                         self.drain_time,
@@ -265,32 +265,26 @@ impl PipelineState {
     /// Whether a request has been refused only because an earlier one was. It would get another reply
     /// now, so its pipeline must be ended.
     fn take_outdated_refusal(&mut self, host: &impl Host, now: Time) -> bool {
-        let errors = self.refusals.take_repeated_errors();
+        let causes = self.refusals.take_repeated_causes();
         std::mem::take(&mut self.refusals.has_refused_message)
-            || (self.refusals.must_withhold_redirect && !errors.is_empty())
-            || errors.into_iter().any(|(scope, error)| match scope {
-                SlotScope::One(slot) => !self.is_error_current(host, slot, &error, now),
+            || (self.refusals.must_withhold_redirect && !causes.is_empty())
+            || causes.into_iter().any(|(scope, cause)| match scope {
+                SlotScope::One(slot) => !self.is_cause_current(host, slot, &cause, now),
                 SlotScope::All => true,
             })
     }
 
-    fn is_error_current(
-        &self,
-        host: &impl Host,
-        slot: Slot,
-        error: &CommandError,
-        now: Time,
-    ) -> bool {
+    fn is_cause_current(&self, host: &impl Host, slot: Slot, cause: &Refusal, now: Time) -> bool {
         use SlotObstacle::*;
         if !host.is_served(slot)
             && let Some(redirect) = host.find_redirect(slot)
         {
-            return redirect == *error && self.find_slot_policy(host, slot, now).is_none();
+            return redirect == *cause && self.find_slot_policy(host, slot, now).is_none();
         }
-        match (error, host.find_obstacle(slot)) {
-            (CommandError::Moved { .. }, _) => false,
+        match (cause, host.find_obstacle(slot)) {
+            (Refusal::Moved { .. }, _) => false,
             _ if host.is_map_stale() => false,
-            (CommandError::Busy(_), obstacle) => matches!(obstacle, Some(Locked { .. })),
+            (Refusal::Busy(_), obstacle) => matches!(obstacle, Some(Locked { .. })),
             (_, obstacle) => {
                 matches!(obstacle, Some(NoLease | Unserved { .. } | NoQuorum | Stalled))
             }

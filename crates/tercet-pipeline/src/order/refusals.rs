@@ -1,9 +1,9 @@
-//! The errors that refuse the rest of a connection's current pipeline.
+//! The causes that refuse the rest of a connection's current pipeline.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tercet_commands::{CommandError, CommandResult};
+use tercet_commands::{CommandResult, Refusal};
 use tercet_log::{Slot, Time};
 
 use super::SlotScope;
@@ -11,7 +11,15 @@ use super::SlotScope;
 /// A multiplexed connection may never be idle, so a refusal ends this long after it was last sent.
 const MAX_PIPELINE_DURATION: Duration = Duration::from_millis(500);
 
-type Errors = BTreeMap<SlotScope, CommandError>;
+type Causes = BTreeMap<SlotScope, Refusal>;
+
+/// An earlier write that later messages could announce.
+#[derive(Clone)]
+enum MissingWrite {
+    Refused(Refusal),
+    /// It got UNKNOWNOUTCOME.
+    Failed,
+}
 
 #[derive(Default)]
 pub struct Refusals {
@@ -19,21 +27,20 @@ pub struct Refusals {
     pub has_timed_out: bool,
     /// The latest request was refused, and its client will send it to this node again.
     pub is_last_request_retried_here: bool,
-    /// The reply to later messages, which could announce a write that was refused or lost.
-    message_error: Option<Box<CommandError>>,
+    missing_write: Option<Box<MissingWrite>>,
     pub has_refused_message: bool,
     /// A MOVED must be sent together with those for the rest of its pipeline.
     pub must_withhold_redirect: bool,
-    errors: Errors,
-    /// The keys of `errors` that have refused a request since their causes were last checked.
+    causes: Causes,
+    /// The keys of `causes` that have refused a request since they were last checked.
     repeated_scopes: BTreeSet<SlotScope>,
     expiring: Option<Box<ExpiringRefusals>>,
 }
 
 struct ExpiringRefusals {
-    errors: Errors,
-    message_error: Option<Box<CommandError>>,
-    /// The length of the connection's output that includes `errors`.
+    causes: Causes,
+    missing_write: Option<Box<MissingWrite>>,
+    /// The length of the connection's output that includes the errors for `causes`.
     output_end: u64,
     send_time: Option<Time>,
 }
@@ -41,41 +48,43 @@ struct ExpiringRefusals {
 impl Refusals {
     #[inline]
     pub fn is_active(&self) -> bool {
-        !self.errors.is_empty() || self.message_error.is_some() || self.expiring.is_some()
+        !self.causes.is_empty() || self.missing_write.is_some() || self.expiring.is_some()
     }
 
     #[inline]
-    pub fn find_message_error(&self) -> Option<&CommandError> {
-        let error = self.message_error.as_deref();
-        let error = error.or_else(|| self.expiring.as_ref()?.message_error.as_deref());
-        error.or_else(|| Some(self.find_error(SlotScope::All)?.1))
+    fn find_missing_write(&self) -> Option<&MissingWrite> {
+        let write = self.missing_write.as_deref();
+        write.or_else(|| self.expiring.as_ref()?.missing_write.as_deref())
+    }
+
+    #[inline]
+    pub fn refuses_messages(&self) -> bool {
+        self.find_missing_write().is_some() || self.contains(SlotScope::All)
     }
 
     /// Whether a write got UNKNOWNOUTCOME.
     pub fn has_failed_write(&self) -> bool {
-        self.find_message_error().is_some_and(|error| !error.is_retryable())
+        matches!(self.find_missing_write(), Some(MissingWrite::Failed))
     }
 
     pub fn record_failed_write(&mut self) {
-        // Applications search an error for that code.
-        let text = "The message was not published, because an earlier write has an unknown outcome \
-            (UNKNOWNOUTCOME)";
-        self.message_error = Some(Box::new(text.into()));
+        self.missing_write = Some(Box::new(MissingWrite::Failed));
     }
 
-    /// Call if `error` is the reply to a write. Later messages get the same error, so that the
-    /// client repeats them after the write, and on the same node.
-    pub fn record_write_error(&mut self, error: &CommandError) {
-        if error.is_retryable() && !self.has_failed_write() {
-            self.message_error = Some(Box::new(error.clone()));
+    /// Later messages get the same error as the write, so that the client repeats them after it, and on
+    /// the same node.
+    pub fn record_refused_write(&mut self, cause: &Refusal) {
+        if !self.has_failed_write() {
+            self.missing_write = Some(Box::new(MissingWrite::Refused(cause.clone())));
         }
     }
 
-    /// Reverts [`Self::record_write_error`].
-    pub fn remove_write_error(&mut self) {
-        self.message_error.take_if(|error| error.is_retryable());
+    /// Reverts [`Self::record_refused_write`].
+    pub fn remove_refused_write(&mut self) {
+        let is_refused = |write: &mut Box<_>| matches!(**write, MissingWrite::Refused(_));
+        self.missing_write.take_if(is_refused);
         if let Some(expiring) = &mut self.expiring {
-            expiring.message_error.take_if(|error| error.is_retryable());
+            expiring.missing_write.take_if(is_refused);
         }
     }
 
@@ -83,94 +92,99 @@ impl Refusals {
     #[inline]
     pub fn record_write_reply(&mut self, scope: SlotScope) {
         if self.is_active()
-            && let Some((_, error)) = self.find_error(scope)
+            && let Some((_, cause)) = self.find_cause(scope)
         {
-            self.record_write_error(&error.clone());
+            self.record_refused_write(&cause.clone());
         }
     }
 
     /// Call before a message is published. An error renews the refusal.
     #[inline]
     pub fn check_message(&mut self) -> CommandResult {
-        let Some(error) = self.find_message_error().cloned() else { return Ok(()) };
-        (self.message_error, self.has_refused_message) = (Some(Box::new(error.clone())), true);
-        Err(error)
+        let find_refusal =
+            || Some(MissingWrite::Refused(self.find_cause(SlotScope::All)?.1.clone()));
+        let Some(write) = self.find_missing_write().cloned().or_else(find_refusal) else {
+            return Ok(());
+        };
+        (self.missing_write, self.has_refused_message) = (Some(Box::new(write.clone())), true);
+        // Applications search an error for that code.
+        let text = "The message was not published, because an earlier write has an unknown outcome \
+            (UNKNOWNOUTCOME)";
+        Err(match write {
+            MissingWrite::Refused(cause) => cause.into(),
+            MissingWrite::Failed => text.into(),
+        })
     }
 
     /// Call for a request that an error of this function refuses. That renews the refusal.
     #[inline]
-    pub fn check_slot(&mut self, slot: Slot) -> CommandResult {
-        if self.is_active() { self.repeat_error(slot) } else { Ok(()) }
+    pub fn check_slot(&mut self, slot: Slot) -> Result<(), Refusal> {
+        if self.is_active() { self.repeat_refusal(slot) } else { Ok(()) }
     }
 
     #[cold]
-    fn repeat_error(&mut self, slot: Slot) -> CommandResult {
-        let Some((&scope, error)) = self.find_error(SlotScope::One(slot)) else { return Ok(()) };
-        let error = error.clone();
+    fn repeat_refusal(&mut self, slot: Slot) -> Result<(), Refusal> {
+        let Some((&scope, cause)) = self.find_cause(SlotScope::One(slot)) else { return Ok(()) };
+        let cause = cause.clone();
         self.repeated_scopes.insert(scope);
         // The refusal of all slots must last as long as the one that has caused it.
-        if let Some((_, error)) = self.find_error(SlotScope::All) {
-            self.errors.insert(SlotScope::All, error.clone());
+        if let Some((_, cause)) = self.find_cause(SlotScope::All) {
+            self.causes.insert(SlotScope::All, cause.clone());
         }
-        self.insert_error(scope, error.clone());
-        Err(error)
+        self.insert_cause(scope, cause.clone());
+        Err(cause)
     }
 
-    fn insert_error(&mut self, scope: SlotScope, error: CommandError) {
-        self.is_last_request_retried_here = !matches!(error, CommandError::Moved { .. });
-        self.errors.insert(scope, error);
+    fn insert_cause(&mut self, scope: SlotScope, cause: Refusal) {
+        self.is_last_request_retried_here = !cause.is_redirect();
+        self.causes.insert(scope, cause);
     }
 
     #[inline]
     pub fn contains(&self, scope: SlotScope) -> bool {
-        self.is_active() && self.find_error(scope).is_some()
+        self.is_active() && self.find_cause(scope).is_some()
     }
 
-    fn find_error(&self, scope: SlotScope) -> Option<(&SlotScope, &CommandError)> {
-        let mut maps = std::iter::once(&self.errors)
-            .chain(self.expiring.as_ref().map(|expiring| &expiring.errors));
-        maps.find_map(|errors| {
-            errors.get_key_value(&scope).or_else(|| errors.get_key_value(&SlotScope::All))
+    fn find_cause(&self, scope: SlotScope) -> Option<(&SlotScope, &Refusal)> {
+        let mut maps = std::iter::once(&self.causes)
+            .chain(self.expiring.as_ref().map(|expiring| &expiring.causes));
+        maps.find_map(|causes| {
+            causes.get_key_value(&scope).or_else(|| causes.get_key_value(&SlotScope::All))
         })
     }
 
-    /// Refuses the rest of the pipeline's commands in `scope`, if clients retry `error`.
-    pub fn record_error(&mut self, scope: SlotScope, error: &CommandError) {
-        if !error.is_retryable() || self.contains(scope) {
-            return;
+    /// Refuses the rest of the pipeline's commands in `scope`.
+    pub fn record_refusal(&mut self, scope: SlotScope, cause: &Refusal) {
+        match scope {
+            _ if self.contains(scope) => {}
+            SlotScope::One(_) => self.insert_cause(scope, cause.clone()),
+            // `cause` may name a slot, and MOVED would redirect the others.
+            SlotScope::All => self.insert_cause(scope, Refusal::EarlierRequest),
         }
-        // `error` may name a slot, and MOVED would redirect the others.
-        let error = match scope {
-            SlotScope::One(_) => error.clone(),
-            SlotScope::All => {
-                CommandError::TryAgain("An earlier command of the pipeline was refused".into())
-            }
-        };
-        self.insert_error(scope, error);
     }
 
-    /// Reverts [`Self::record_error`] for an error that is not sent, and follows no other for `slot`.
-    pub fn remove_error(&mut self, slot: Slot) {
+    /// Reverts [`Self::record_refusal`] for one that is not sent, and follows no other for `slot`.
+    pub fn remove_refusal(&mut self, slot: Slot) {
         for scope in [SlotScope::One(slot), SlotScope::All] {
-            self.errors.remove(&scope);
+            self.causes.remove(&scope);
             self.repeated_scopes.remove(&scope);
         }
     }
 
-    /// The errors that have refused a later request since the last call.
-    pub fn take_repeated_errors(&mut self) -> Vec<(SlotScope, CommandError)> {
+    /// The causes that have refused a later request since the last call.
+    pub fn take_repeated_causes(&mut self) -> Vec<(SlotScope, Refusal)> {
         let scopes = std::mem::take(&mut self.repeated_scopes).into_iter();
-        scopes.map(|scope| (scope, self.errors[&scope].clone())).collect()
+        scopes.map(|scope| (scope, self.causes[&scope].clone())).collect()
     }
 
     /// All input that arrived before `now` must have been dispatched, so that a slow command does not
     /// end its own pipeline. `sent_bytes` counts from the start of the connection.
-    pub fn expire_errors(&mut self, sent_bytes: u64, unsent_bytes: u64, now: Time) {
+    pub fn expire_refusals(&mut self, sent_bytes: u64, unsent_bytes: u64, now: Time) {
         let expiring = self.expiring.get_or_insert_with(|| {
-            let errors = std::mem::take(&mut self.errors);
+            let causes = std::mem::take(&mut self.causes);
             let output_end = sent_bytes + unsent_bytes;
-            let message_error = self.message_error.take();
-            Box::new(ExpiringRefusals { errors, message_error, output_end, send_time: None })
+            let missing_write = self.missing_write.take();
+            Box::new(ExpiringRefusals { causes, missing_write, output_end, send_time: None })
         });
         if sent_bytes >= expiring.output_end
             && now > *expiring.send_time.get_or_insert(now) + MAX_PIPELINE_DURATION
@@ -192,18 +206,18 @@ mod tests {
     fn each_refusal_expires_only_after_its_error_was_sent() {
         let time = |milliseconds| Time(0) + Duration::from_millis(milliseconds);
         let mut refusals = Refusals::default();
-        refusals.record_error(SlotScope::One(1), &CommandError::NotResident);
-        refusals.expire_errors(0, 100, time(0));
-        refusals.expire_errors(50, 50, time(5000));
-        refusals.expire_errors(100, 0, time(6000));
+        refusals.record_refusal(SlotScope::One(1), &Refusal::NotResident);
+        refusals.expire_refusals(0, 100, time(0));
+        refusals.expire_refusals(50, 50, time(5000));
+        refusals.expire_refusals(100, 0, time(6000));
         for slot in [1, 2] {
-            refusals.record_error(SlotScope::One(slot), &CommandError::NotResident);
+            refusals.record_refusal(SlotScope::One(slot), &Refusal::NotResident);
         }
         assert_eq!(get_refused(&refusals), [true, true]);
-        refusals.expire_errors(200, 0, time(6501));
-        refusals.expire_errors(200, 0, time(6502));
+        refusals.expire_refusals(200, 0, time(6501));
+        refusals.expire_refusals(200, 0, time(6502));
         assert_eq!(get_refused(&refusals), [false, true]);
-        refusals.expire_errors(200, 0, time(7003));
+        refusals.expire_refusals(200, 0, time(7003));
         assert!(!refusals.is_active());
     }
 
@@ -211,23 +225,21 @@ mod tests {
     fn refusal_of_all_slots_is_renewed_with_that_of_one() {
         let mut refusals = Refusals::default();
         for scope in [SlotScope::One(1), SlotScope::All] {
-            refusals.record_error(scope, &CommandError::NotResident);
+            refusals.record_refusal(scope, &Refusal::NotResident);
         }
-        refusals.expire_errors(0, 0, Time(0));
-        assert_eq!(refusals.check_slot(1), Err(CommandError::NotResident));
-        refusals.expire_errors(0, 0, Time(0) + 2 * MAX_PIPELINE_DURATION);
+        refusals.expire_refusals(0, 0, Time(0));
+        assert_eq!(refusals.check_slot(1), Err(Refusal::NotResident));
+        refusals.expire_refusals(0, 0, Time(0) + 2 * MAX_PIPELINE_DURATION);
         assert_eq!(get_refused(&refusals), [true, true]);
     }
 
     #[test]
-    fn only_retryable_errors_refuse_and_a_redirect_stays_with_its_slot() {
+    fn redirect_stays_with_its_slot() {
         let mut refusals = Refusals::default();
-        refusals.record_error(SlotScope::All, &CommandError::OutOfMemory);
-        assert_eq!(get_refused(&refusals), [false, false]);
-        let redirect = CommandError::Moved { slot: 1, host: "host".into(), port: 1 };
-        refusals.record_error(SlotScope::One(1), &redirect);
-        refusals.record_error(SlotScope::All, &redirect);
+        let redirect = Refusal::Moved { slot: 1, host: "host".into(), port: 1 };
+        refusals.record_refusal(SlotScope::One(1), &redirect);
+        refusals.record_refusal(SlotScope::All, &redirect);
         assert_eq!(refusals.check_slot(1), Err(redirect));
-        assert!(matches!(refusals.check_slot(2), Err(CommandError::TryAgain(_))));
+        assert_eq!(refusals.check_slot(2), Err(Refusal::EarlierRequest));
     }
 }

@@ -7,7 +7,7 @@ mod policy;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tercet_commands::{CommandError, CommandFlags, CommandSpec, Handler, ServerCommand};
+use tercet_commands::{CommandError, CommandFlags, CommandSpec, Handler, Refusal, ServerCommand};
 use tercet_log::{Slot, Time};
 
 pub use self::backlog::BACKLOG_DURATION;
@@ -158,7 +158,7 @@ impl PipelineState {
         match spec.handler {
             Handler::Data(_) => !spec.flags.contains(CommandFlags::BLOCKING),
             Handler::Server(Eval | EvalRo | EvalSha | EvalShaRo | Fcall | FcallRo | Spublish) => {
-                self.refusals.find_message_error().is_none()
+                !self.refusals.refuses_messages()
             }
             _ => false,
         }
@@ -167,7 +167,7 @@ impl PipelineState {
     /// [`Self::is_forwardable`] for a queued command. PUBLISH reaches every node from the owner too.
     pub fn is_forwardable_in_transaction(&self, spec: &CommandSpec, slot: Option<Slot>) -> bool {
         match spec.handler {
-            Handler::Server(ServerCommand::Publish) => self.refusals.find_message_error().is_none(),
+            Handler::Server(ServerCommand::Publish) => !self.refusals.refuses_messages(),
             _ => slot.is_some() && self.is_forwardable(spec),
         }
     }
@@ -302,8 +302,8 @@ impl PipelineState {
     /// redirected, since its owner would publish its messages. That is another refused write, so on a
     /// busy connection only a barrier resumes forwarding.
     pub fn end_refusal_for_forwarding(&mut self, host: &impl Host, slot: Slot, now: Time) {
-        self.refusals.has_refused_message |= self.refusals.find_message_error().is_some()
-            && self.find_slot_policy(host, slot, now).is_some();
+        self.refusals.has_refused_message |=
+            self.refusals.refuses_messages() && self.find_slot_policy(host, slot, now).is_some();
     }
 
     /// For a request outside a transaction. `is_first` says that no earlier request of its pipeline is
@@ -394,10 +394,10 @@ impl PipelineState {
         &mut self,
         host: &impl Host,
         slot: Slot,
-        redirect: &CommandError,
+        redirect: &Refusal,
         now: Time,
     ) {
-        self.refusals.record_error(SlotScope::One(slot), redirect);
+        self.refusals.record_refusal(SlotScope::One(slot), redirect);
         self.refusals.must_withhold_redirect = true;
         let (route, version) = (&mut self.route, host.get_topology_version());
         let interval =
@@ -407,7 +407,7 @@ impl PipelineState {
 
     /// Call if `error` is the reply to a blocking command.
     pub fn record_blocking_error(&mut self, error: &CommandError) {
-        if let CommandError::Moved { slot, .. } = *error {
+        if let Some(&Refusal::Moved { slot, .. }) = error.get_refusal() {
             self.route.blocking_slots.insert(slot);
         }
     }
@@ -436,6 +436,6 @@ impl PipelineState {
 
     /// Reverts the refusal of a request for which [`Self::may_reroute`] was true.
     pub fn cancel_refusal(&mut self, slot: Slot) {
-        self.refusals.remove_error(slot);
+        self.refusals.remove_refusal(slot);
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use tercet_commands::CommandError;
+use tercet_commands::Refusal;
 use tercet_log::{Slot, Time};
 use tercet_pipeline::SlotObstacle;
 
@@ -104,8 +104,8 @@ pub struct Cluster {
     confirms_reads: bool,
 }
 
-pub fn make_redirect(slot: Slot, node: NodeIndex) -> CommandError {
-    CommandError::Moved { slot, host: "node".into(), port: node as u16 }
+pub fn make_redirect(slot: Slot, node: NodeIndex) -> Refusal {
+    Refusal::Moved { slot, host: "node".into(), port: node as u16 }
 }
 
 impl Cluster {

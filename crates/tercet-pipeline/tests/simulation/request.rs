@@ -1,6 +1,6 @@
 //! What clients and nodes exchange.
 
-use tercet_commands::{CommandError, CommandSpec, find_command};
+use tercet_commands::{CommandError, CommandSpec, Refusal, find_command};
 use tercet_log::Slot;
 
 use crate::cluster::NodeIndex;
@@ -70,7 +70,9 @@ impl Reply {
     }
 
     pub fn find_redirect(&self) -> Option<(Slot, NodeIndex)> {
-        let &Self::Error(CommandError::Moved { slot, port, .. }) = self else { return None };
+        let &Self::Error(CommandError::Refused(Refusal::Moved { slot, port, .. })) = self else {
+            return None;
+        };
         Some((slot, port.into()))
     }
 }

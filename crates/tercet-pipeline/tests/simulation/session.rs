@@ -5,13 +5,13 @@ use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tercet_commands::CommandError;
+use tercet_commands::{CommandError, Refusal};
 use tercet_log::{Slot, SlotRange, Time};
 use tercet_pipeline::{
     BufferState, ClientProfile, ConnectionState, FailurePass, Forwarding, Host, Outcome,
-    PARK_TIMEOUT, PendingReplies, PendingRequest, PipelineEnd, PipelineState, ReportedSlots, Route,
-    SlotObstacle, SlotRecovery, SlotScope, SlotWait, WithheldOutput, make_retry_window_error,
-    make_unserved_error,
+    PARK_TIMEOUT, PendingReplies, PendingRequest, PipelineEnd, PipelineState, RefusedRequest,
+    ReportedSlots, Route, SlotObstacle, SlotRecovery, SlotScope, SlotWait, WithheldOutput,
+    make_retry_window_error,
 };
 
 use crate::cluster::{Cluster, Commit, CommitError, NodeIndex, make_redirect};
@@ -79,16 +79,16 @@ impl Host for Node<'_> {
             .then_some(Time(0))
     }
 
-    fn find_redirect(&self, slot: Slot) -> Option<CommandError> {
+    fn find_redirect(&self, slot: Slot) -> Option<Refusal> {
         self.cluster.find_known_owner(self.index, slot).map(|owner| make_redirect(slot, owner))
     }
 
-    fn find_fallback_redirect(&self, _: Slot) -> Option<CommandError> {
+    fn find_fallback_redirect(&self, _: Slot) -> Option<Refusal> {
         None
     }
 
-    fn is_target_down(&self, error: &CommandError) -> bool {
-        matches!(*error, CommandError::Moved { port, .. } if self.cluster.is_down(port.into()))
+    fn is_target_down(&self, error: &Refusal) -> bool {
+        matches!(*error, Refusal::Moved { port, .. } if self.cluster.is_down(port.into()))
     }
 
     fn get_recovery(&self, slot: Slot, _: Time) -> SlotRecovery {
@@ -362,7 +362,10 @@ impl Session {
             &Outcome::from_error(cause),
             now,
         );
-        match self.pipeline.choose_reply(&host, cause, false, true, now) {
+        let refused =
+            RefusedRequest { may_write: request.is_write(), is_transaction: false, is_last: true };
+        let choose_reply = |cause| self.pipeline.choose_reply(&host, cause, refused, now);
+        match cause.get_refusal().map_or(Some(cause.clone()), choose_reply) {
             Some(error) => self.push_output(Output::Reply(request, Reply::Error(error))),
             None => self.is_closing = true,
         }
@@ -399,15 +402,15 @@ impl Session {
         request: Request,
         wait: &mut SlotWait,
         start_time: Time,
-    ) -> Option<Result<(), CommandError>> {
+    ) -> Option<Result<(), Refusal>> {
         let (host, now, slot) = (make_host!(self, cluster), cluster.now, request.slot);
         let (event, cause) = match host.find_obstacle(slot) {
             Some(SlotObstacle::Locked { .. }) if now >= start_time + BUSY_THRESHOLD => {
-                ("script", CommandError::Busy("A script is running".into()))
+                ("script", Refusal::Busy("A script is running".into()))
             }
             Some(obstacle) => {
                 match self.pipeline.decide_wait(&host, wait, slot, obstacle, now).err()? {
-                    cause @ CommandError::Moved { .. } => ("redirect", cause),
+                    cause @ Refusal::Moved { .. } => ("redirect", cause),
                     cause if host.is_served(slot) => ("outage", cause),
                     cause => ("no owner", cause),
                 }
@@ -424,7 +427,7 @@ impl Session {
                 self.pipeline.handle_failed_fetch(start_time, now);
                 return None;
             }
-            None => ("failed fetch", CommandError::NotResident),
+            None => ("failed fetch", Refusal::NotResident),
         };
         coverage.insert(event);
         Some(Err(cause))
@@ -434,7 +437,7 @@ impl Session {
         &mut self,
         cluster: &mut Cluster,
         request: Request,
-        result: Result<(), CommandError>,
+        result: Result<(), Refusal>,
         may_reroute: bool,
     ) {
         let (host, now, scope) = (make_host!(self, cluster), cluster.now, find_scope(request));
@@ -447,14 +450,14 @@ impl Session {
         };
         self.pending_replies.finish_operation(None, false);
         if may_reroute
-            && matches!(cause, CommandError::Moved { .. })
+            && matches!(cause, Refusal::Moved { .. })
             && self.pipeline.try_reroute(&host, request.slot, now)
         {
             self.input.push_front(request);
             (self.is_rerouted, self.is_inside_pipeline) = (true, true);
         } else {
-            self.pipeline.handle_outcome(&host, scope, &Outcome::from_error(&cause), now);
-            self.reject_request(cluster, request, &cause);
+            self.pipeline.handle_outcome(&host, scope, &Outcome::Refused(cause.clone()), now);
+            self.reject_request(cluster, request, &cause.into());
         }
     }
 
@@ -480,12 +483,12 @@ impl Session {
             Forwarding::Forward if !cluster.is_down(owner) => {}
             Forwarding::Forward | Forwarding::Redirect => {
                 let cause = self.redirect_slot(cluster, slot);
-                return self.reject_request(cluster, request, &cause);
+                return self.reject_request(cluster, request, &cause.into());
             }
             Forwarding::RedirectToSelf => {
                 let redirect = make_redirect(slot, self.node);
                 self.pipeline.record_self_redirect(&host, slot, &redirect, now);
-                return self.reject_request(cluster, request, &redirect);
+                return self.reject_request(cluster, request, &redirect.into());
             }
         }
         let may_join = self.pipeline.make_forwarding_filter(&host, now);
@@ -506,9 +509,9 @@ impl Session {
         self.poll_tunnel(cluster, coverage, tunnel, &requests, requests.len());
     }
 
-    fn redirect_slot(&mut self, cluster: &Cluster, slot: Slot) -> CommandError {
+    fn redirect_slot(&mut self, cluster: &Cluster, slot: Slot) -> Refusal {
         let host = make_host!(self, cluster);
-        let cause = host.find_redirect(slot).unwrap_or_else(|| make_unserved_error(slot));
+        let cause = host.find_redirect(slot).unwrap_or(Refusal::NoOwner { slot });
         self.pipeline.suspend_forwarding(slot, cluster.now);
         self.pipeline.refuse(&host, Some(SlotScope::One(slot)), &cause, cluster.now);
         cause
@@ -577,11 +580,11 @@ impl Session {
                         ("failed commit", CommandError::UnknownOutcome("No commit".into()))
                     }
                     (false, CommitError::TimedOut) => {
-                        ("unconfirmed read", CommandError::ClusterDown { slot })
+                        ("unconfirmed read", Refusal::NoQuorum { slot }.into())
                     }
                     (false, CommitError::Fenced) => (
                         "fenced read",
-                        host.find_redirect(slot).unwrap_or_else(|| make_unserved_error(slot)),
+                        host.find_redirect(slot).unwrap_or(Refusal::NoOwner { slot }).into(),
                     ),
                 };
                 coverage.insert(event);

@@ -6,7 +6,7 @@
 use std::io;
 use std::ops::ControlFlow;
 
-use tercet_commands::{CommandError, CommandResult, ScanOptions};
+use tercet_commands::{CommandError, CommandResult, Refusal, ScanOptions};
 use tercet_data::{CURSOR_BITS, ValueType};
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
 
@@ -274,8 +274,11 @@ impl ServerContext<'_> {
                         &mut |slot, execution: &mut Execution| call.scan_table(slot, execution);
                     match self.visit_slot(slot, Access::Read, step, traversal).await {
                         Ok(_) => continue,
-                        Err(CommandError::Moved { .. } | CommandError::TryAgain(_))
-                            if !node.slots.is_served(slot) => {}
+                        Err(CommandError::Refused(
+                            Refusal::Moved { .. }
+                            | Refusal::NoOwner { .. }
+                            | Refusal::Interrupted(_),
+                        )) if !node.slots.is_served(slot) => {}
                         Err(error) => return Err(error),
                     }
                 }

@@ -6,7 +6,7 @@ use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use futures_util::future::{BoxFuture, try_join_all};
-use tercet_commands::{CommandError, CommandResult};
+use tercet_commands::{CommandError, CommandResult, Refusal};
 use tercet_data::MissingNames;
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
 use tercet_pipeline::WaitReason;
@@ -149,13 +149,12 @@ impl OwnedSlots {
 }
 
 fn make_move_error() -> CommandError {
-    CommandError::TryAgain("A slot moved during the command".into())
+    Refusal::Interrupted("A slot moved during the command".into()).into()
 }
 
 pub(super) fn make_read_error(slot: Slot, error: &io::Error) -> CommandError {
-    CommandError::TryAgain(
-        format!("Storage did not supply the keys of slot {slot}: {error}").into(),
-    )
+    let message = format!("Storage did not supply the keys of slot {slot}: {error}");
+    Refusal::Interrupted(message.into()).into()
 }
 
 /// Prefetches each slot's table ahead of its visit.
@@ -203,7 +202,7 @@ impl ServerContext<'_> {
         }
         result.inspect_err(|_| self.abort_enclosing_execution()).map_err(|error| {
             match (access, error) {
-                (Access::Read, CommandError::Moved { .. }) => make_move_error(),
+                (Access::Read, CommandError::Refused(Refusal::Moved { .. })) => make_move_error(),
                 (Access::Read, error) => error,
                 // Something may have been written, so the client must not retry by itself (I7).
                 (_, error) => format!("the command did not reach every slot: {error}").into(),
@@ -260,7 +259,7 @@ impl ServerContext<'_> {
         if self.node.has_conflicting_peer(call).await {
             let message =
                 "A slot moved after another node answered this command; send it to all nodes again";
-            return Err(CommandError::TryAgain(message.into()));
+            return Err(Refusal::Interrupted(message.into()).into());
         }
         self.session.finish_wait(WaitReason::Metadata)
     }
@@ -404,7 +403,7 @@ impl ServerContext<'_> {
                 "Reading key names has locked slot {slot} for {MAX_ENCLOSED_READ_TIME:?}; \
                  list keys outside the transaction or script"
             );
-            return Err(CommandError::TryAgain(message.into()));
+            return Err(Refusal::Interrupted(message.into()).into());
         }
         Ok(())
     }
