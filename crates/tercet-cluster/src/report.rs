@@ -127,6 +127,11 @@ pub struct ComputeReport {
     pub min_zone_round_trips: Vec<(String, Duration)>,
     /// The node holds all large keys of the slots whose successor it is.
     pub is_successor_ready: bool,
+    /// The hot keys that the node has yet to load before it is ready to get other nodes' slots, as
+    /// their successor or the target of their handoff. It always reaches 0 while storage answers.
+    pub awaited_hot_key_count: u64,
+    /// The node lacks most of the hot keys of its own slots.
+    pub is_cold: bool,
 }
 
 impl ComputeReport {

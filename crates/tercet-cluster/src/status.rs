@@ -60,6 +60,10 @@ pub struct ClusterStatus {
     /// The named positions in the log, including expired ones that no reader has removed yet.
     #[serde(default)]
     pub readers: BTreeMap<String, ReaderPosition>,
+    /// Hot keys that new successors and the targets of handoffs have yet to load. After a takeover
+    /// they would be fetched on demand.
+    #[serde(default)]
+    pub awaited_hot_key_count: u64,
 }
 
 impl ClusterStatus {
@@ -85,9 +89,10 @@ impl ClusterStatus {
         certificates.map(|(_, certificate)| certificate.expiry_time_ms).min()
     }
 
-    /// Whether the restart of any one node would leave every slot served, and interrupt no move.
+    /// Whether the restart of any one node would leave every slot served from memory, and interrupt no move.
     pub fn is_restart_safe(&self) -> bool {
         self.is_stable
+            && self.cold_large_key_count + self.awaited_hot_key_count == 0
             && self.slot_counts.under_replicated == 0
             && self.controllers.iter().all(ControllerStatus::is_current)
             && (self.storage_nodes.iter())

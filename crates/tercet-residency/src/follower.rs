@@ -8,7 +8,8 @@
 //! writes finds its records folded, and must load everything again.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -18,6 +19,9 @@ use tercet_data::{LoadedKey, LoadedSegment, Residency, SlotTable};
 use tercet_log::{LogPosition, Lsn, Record, RecordKind};
 
 use crate::memory::Reservation;
+
+/// A table can apply this many bytes of records while clients wait.
+const MAX_BACKLOG_BYTES: u64 = 4 << 20;
 
 /// Keeps the table from advancing past `min_lsn`, until it is dropped.
 pub(crate) struct Barrier {
@@ -69,6 +73,8 @@ pub(crate) struct Follower {
     inbox: Mutex<Inbox>,
     /// `None` once the table has diverged or been taken. It is locked before `inbox`.
     state: Mutex<Option<State>>,
+    /// A stream has delivered the log up to its end at some time.
+    has_reached_log_end: AtomicBool,
     record_memory: Reservation,
     table_memory: Reservation,
 }
@@ -88,7 +94,8 @@ impl Follower {
             large_keys: BTreeSet::new(),
         };
         let inbox = Inbox { position, records: VecDeque::new(), barriers: Vec::new() };
-        Self { inbox: inbox.into(), state: Some(state).into(), record_memory, table_memory }
+        let (inbox, state, has_reached_log_end) = (inbox.into(), Some(state).into(), false.into());
+        Self { inbox, state, has_reached_log_end, record_memory, table_memory }
     }
 
     /// Takes no lock.
@@ -106,8 +113,22 @@ impl Follower {
         self.inbox.lock().position.lsn
     }
 
+    /// Whether records wait to be applied. Takes no lock.
     pub fn has_records(&self) -> bool {
-        !self.inbox.lock().records.is_empty()
+        self.record_memory.get_bytes() > 0
+    }
+
+    pub fn mark_log_end(&self) {
+        self.has_reached_log_end.store(true, Relaxed);
+    }
+
+    pub fn has_reached_log_end(&self) -> bool {
+        self.has_reached_log_end.load(Relaxed)
+    }
+
+    /// Whether a claim would probably have to read and apply only the last few records.
+    pub fn is_current(&self) -> bool {
+        self.has_reached_log_end() && self.record_memory.get_bytes() <= MAX_BACKLOG_BYTES
     }
 
     pub fn inspect_table<R>(&self, inspect: impl FnOnce(&SlotTable) -> R) -> Option<R> {

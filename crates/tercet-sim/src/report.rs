@@ -36,6 +36,7 @@ define_statistics!(
     held_messages,
     misdated_epochs,
     loads,
+    followed_batches,
     warm_claims,
     published_hot_key_lists,
     hot_key_reads,

@@ -152,6 +152,9 @@ fn find_activities(status: &ClusterStatus) -> Vec<String> {
         (status.cold_large_key_count > 0).then(|| {
             format!("Large keys that successors are loading: {}.", status.cold_large_key_count)
         }),
+        (status.awaited_hot_key_count > 0).then(|| {
+            format!("Hot keys that successors are loading: {}.", status.awaited_hot_key_count)
+        }),
         list_storage_nodes(status, "Storage nodes catching up", |node| node.lagging_slot_count > 0),
         list_compute_nodes(status, "Compute nodes draining", |node| {
             node.state == NodeState::Draining

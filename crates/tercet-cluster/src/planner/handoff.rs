@@ -21,6 +21,7 @@ use crate::{
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The target waits only for the keys that it cannot serve cold.
 const URGENT_PRELOAD_TIMEOUT: Duration = Duration::from_millis(1);
+/// It restarts while the target is loading hot keys, because the target limits that wait.
 const MAX_PRELOAD_DURATION: Duration = Duration::from_secs(600);
 /// How long a preload continues without a reason, or without its target's session. A new leader
 /// needs this time to receive the reports that show both.
@@ -70,7 +71,10 @@ impl HandoffPlanner {
             }
             let epoch = placement.assigned_owner.epoch;
             let key = (epoch, handoff.target);
-            let age = self.phases.observe_key(key, now);
+            let target_report = liveness.get_compute_health(handoff.target).report;
+            let is_warming = handoff.phase == HandoffPhase::Preloading
+                && target_report.is_some_and(|report| report.awaited_hot_key_count > 0);
+            let age = if is_warming { Duration::ZERO } else { self.phases.observe_key(key, now) };
             if handoff.phase == HandoffPhase::Preloading {
                 let is_obsolete = !is_handoff_needed(round, degradation, placement, handoff)
                     || !liveness.get_compute_health(handoff.target).is_connected;
@@ -205,12 +209,13 @@ fn return_slots(
         if !is_possible {
             return None;
         }
-        let is_required = loads.is_overloaded(owner) || degradation.is_exempt(target, now);
-        // In a large scale-out every owner seems overloaded, since it has the new nodes' groups.
-        // Without lists of hot keys, a scale-out would wait for all of the data.
-        let is_urgent = match balancing.is_joining(target) {
-            true => !topology.has_hot_key_lists() || topology.are_moves_frozen,
-            false => is_required,
+        let is_exempt = degradation.is_exempt(target, now);
+        let is_required = is_exempt || loads.is_overloaded(owner);
+        // A cold move needs the same disk reads as a preload of hot keys, but clients wait for them.
+        // Without their lists, a preload would wait for all of the data.
+        let is_urgent = match topology.has_hot_key_lists() && !topology.are_moves_frozen {
+            true => is_exempt,
+            false => is_required || balancing.is_joining(target),
         };
         (is_required || (has_clients && !topology.are_moves_frozen)).then_some((target, is_urgent))
     });
@@ -282,8 +287,11 @@ fn select_preload_timeout(
     if is_cold { Some(Duration::ZERO) } else { is_urgent.then_some(URGENT_PRELOAD_TIMEOUT) }
 }
 
-/// Without lists of hot keys, a target preloads all keys, also those that the owner does not hold.
+/// Whether a target would mostly wait for keys that the owner does not hold either. Without lists of
+/// hot keys, it preloads all keys.
 fn would_preload_cold_keys(round: &Round, owner_report: Option<&ComputeReport>) -> bool {
-    !round.topology.has_hot_key_lists()
-        && owner_report.is_some_and(|report| report.partly_resident_slot_count > 0)
+    owner_report.is_some_and(|report| match round.topology.has_hot_key_lists() {
+        true => report.is_cold,
+        false => report.partly_resident_slot_count > 0,
+    })
 }

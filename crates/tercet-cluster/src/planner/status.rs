@@ -50,9 +50,10 @@ impl Planner {
         status.large_keys.sort_by_key(|load| Reverse(load.memory_bytes));
         status.large_keys.truncate(MAX_REPORTED_KEY_COUNT);
 
-        let reports = liveness.iter_compute_reports();
-        status.cold_large_key_count =
-            reports.map(|(_, report)| u64::from(report.cold_large_key_count)).sum();
+        for (_, report) in liveness.iter_compute_reports() {
+            status.cold_large_key_count += u64::from(report.cold_large_key_count);
+            status.awaited_hot_key_count += report.awaited_hot_key_count;
+        }
 
         status.is_serving = status.slot_counts.serving == SLOT_COUNT;
         status.is_stable = status.is_serving

@@ -51,6 +51,8 @@ pub struct MockNode {
     pub sends_brief_reports: bool,
     pub is_out_of_memory: bool,
     pub loading_slot_count: u32,
+    pub awaited_hot_key_count: u64,
+    pub is_cold: bool,
     round_trip_window: RoundTripWindow,
     last_renewal_time: Time,
 }
@@ -358,6 +360,8 @@ impl MockCluster {
                     is_successor_ready: node.is_successor_ready,
                     is_out_of_memory: node.is_out_of_memory,
                     partly_resident_slot_count: node.loading_slot_count,
+                    awaited_hot_key_count: node.awaited_hot_key_count,
+                    is_cold: node.is_cold,
                     stalled_slots: node.stalled_slots.clone(),
                     ..Default::default()
                 };

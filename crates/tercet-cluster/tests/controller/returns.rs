@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use tercet_cluster::status::NodeState;
-use tercet_cluster::{ClientCommand, SlotLoad};
+use tercet_cluster::{ClientCommand, Placement, SlotLoad};
 use tercet_log::{NodeId, SLOT_COUNT};
 
-use crate::mock_cluster::{MILLISECOND, MockCluster, ProcessState, SECOND};
+use crate::mock_cluster::{MILLISECOND, MockCluster, ProcessState, SECOND, ZONES};
 
 fn start_with_data() -> (MockCluster, NodeId) {
     let mut cluster = MockCluster::start(6, 6);
@@ -14,6 +14,27 @@ fn start_with_data() -> (MockCluster, NodeId) {
     cluster.run_for(SECOND);
     let node = cluster.get_owner(0);
     (cluster, node)
+}
+
+/// No preload ends unless it is urgent.
+fn start_with_hot_key_lists() -> (MockCluster, NodeId) {
+    let (mut cluster, node) = start_with_data();
+    let version = tercet_wire::ClusterVersion::MAX;
+    cluster.execute_command(ClientCommand::RaiseClusterVersion(version)).unwrap();
+    cluster.is_loading_stalled = true;
+    (cluster, node)
+}
+
+fn double_cluster(cluster: &mut MockCluster) -> Vec<NodeId> {
+    ZONES.repeat(2).into_iter().map(|zone| cluster.add_compute_node(zone)).collect()
+}
+
+#[track_caller]
+fn assert_handoffs_wait(cluster: &MockCluster) {
+    let topology = cluster.get_topology();
+    let handoffs = topology.slots.ranges().iter().filter_map(|(_, placement)| placement.handoff);
+    let timeouts = Vec::from_iter(handoffs.map(|handoff| handoff.preload_timeout));
+    assert!(!timeouts.is_empty() && timeouts.iter().all(Option::is_none), "{timeouts:?}");
 }
 
 fn set_moves_frozen(cluster: &mut MockCluster, is_frozen: bool) {
@@ -207,25 +228,66 @@ fn owner_without_controller_session_is_reported_and_not_fenced_by_return() {
 #[test]
 fn with_lists_of_hot_keys_a_scale_out_and_a_drain_of_a_loading_node_wait_for_the_target() {
     for is_drain in [false, true] {
-        let (mut cluster, node) = start_with_data();
-        let version = tercet_wire::ClusterVersion::MAX;
-        cluster.execute_command(ClientCommand::RaiseClusterVersion(version)).unwrap();
-        cluster.is_loading_stalled = true;
+        let (mut cluster, node) = start_with_hot_key_lists();
         cluster.get_node_mut(node).loading_slot_count = 1;
         match is_drain {
             true => _ = cluster.set_draining(node, true).unwrap(),
-            // Each owner then holds several groups of other nodes, as an overloaded one does.
-            false => {
-                (0..6).for_each(|index| _ = cluster.add_compute_node(["a", "b", "c"][index % 3]))
-            }
+            false => _ = double_cluster(&mut cluster),
         }
         let slot_count = cluster.count_slots(node);
         cluster.run_for(10 * SECOND);
         assert_eq!(cluster.count_slots(node), slot_count);
-        let topology = cluster.get_topology();
-        let handoffs =
-            topology.slots.ranges().iter().filter_map(|(_, placement)| placement.handoff);
-        let timeouts = Vec::from_iter(handoffs.map(|handoff| handoff.preload_timeout));
-        assert!(!timeouts.is_empty() && timeouts.iter().all(Option::is_none), "{timeouts:?}");
+        assert_handoffs_wait(&cluster);
+    }
+}
+
+#[test]
+fn scale_out_stays_warm_if_a_new_leader_starts_its_handoffs() {
+    let (mut cluster, node) = start_with_hot_key_lists();
+    let slot_count = cluster.count_slots(node);
+    // Each owner then holds several groups of other nodes, and so seems overloaded.
+    (0..2).for_each(|_| _ = double_cluster(&mut cluster));
+    let is_displaced =
+        |(_, placement): &(_, Placement)| placement.preferred_node != placement.assigned_owner.node;
+    cluster.run_until(|cluster| cluster.get_topology().slots.ranges().iter().any(is_displaced));
+    cluster.replace_leader();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.count_slots(node), slot_count);
+    assert_handoffs_wait(&cluster);
+}
+
+#[test]
+fn preload_is_not_cancelled_while_its_target_loads_hot_keys() {
+    let (mut cluster, _) = start_with_hot_key_lists();
+    for node in double_cluster(&mut cluster) {
+        cluster.get_node_mut(node).awaited_hot_key_count = 1000;
+    }
+    cluster.run_for(10 * SECOND);
+    assert_handoffs_wait(&cluster);
+    let version = cluster.get_topology().version;
+    cluster.run_for(700 * SECOND);
+    assert_eq!(cluster.get_topology().version, version);
+}
+
+#[test]
+fn slots_leave_a_cold_owner_without_waiting_for_hot_keys() {
+    let (mut cluster, node) = start_with_hot_key_lists();
+    cluster.set_draining(node, true).unwrap();
+    cluster.run_for(SECOND);
+    assert_handoffs_wait(&cluster);
+    cluster.get_node_mut(node).is_cold = true;
+    assert!(cluster.run_until(|cluster| cluster.count_slots(node) == 0) < SECOND);
+}
+
+#[test]
+fn restart_is_not_safe_while_a_successor_loads_hot_keys() {
+    let (mut cluster, node) = start_with_hot_key_lists();
+    for count in [0, 1000, 0] {
+        cluster.get_node_mut(node).awaited_hot_key_count = count;
+        cluster.run_for(SECOND);
+        let status = cluster.get_status();
+        let expected = (count > 0).then_some("Hot keys that successors are loading: 1000.");
+        assert_eq!(status.activities, expected.as_slice());
+        assert_eq!(status.is_restart_safe(), count == 0);
     }
 }

@@ -83,6 +83,8 @@ impl Reporter {
                 cold_large_key_count: load_status.cold_large_key_count,
                 is_successor_ready: load_status.cold_large_key_count == 0
                     && load_status.excess_large_key_count == 0,
+                awaited_hot_key_count: load_status.awaited_hot_key_count,
+                is_cold: load_status.is_cold,
                 is_out_of_memory: self.residency.memory.is_exhausted(),
                 slots,
                 zone_round_trips: self.collect_zone_round_trips(),

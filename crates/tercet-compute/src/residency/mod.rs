@@ -87,6 +87,7 @@ pub struct ResidencyManager {
     searched_hashes: Mutex<SearchedHashes>,
     /// The owned slots whose first loading has not finished.
     loading_slots: RwLock<BTreeSet<Slot>>,
+    status: Mutex<LoadStatus>,
     loader_runtime: Handle,
     /// Has its own thread, so that a claim's catch-up does not queue behind bulk loading.
     follower_runtime: Handle,
@@ -142,6 +143,7 @@ impl ResidencyManager {
             hash_read_permits: Semaphore::new(MAX_HASH_READ_COUNT),
             searched_hashes: Mutex::default(),
             loading_slots: RwLock::default(),
+            status: Mutex::default(),
             loader_runtime: Box::leak(Box::new(loaders.build()?)).handle().clone(),
             follower_runtime: spawn_runtime("follower")?,
             max_load_rate,
@@ -239,6 +241,7 @@ impl ResidencyManager {
 
     pub(crate) fn publish_status(&self, status: LoadStatus, loading_slots: &BTreeSet<Slot>) {
         self.loading_slots.write().clone_from(loading_slots);
+        *self.status.lock() = status;
         let was_loading = self.metrics.loading_slots.set(status.loading_slot_count.into()) > 0;
         if was_loading && status.loading_slot_count == 0 {
             tracing::info!("finished loading slots");
@@ -261,16 +264,7 @@ impl ResidencyManager {
     }
 
     pub(crate) fn get_status(&self) -> LoadStatus {
-        let excess_large_key_count = self.metrics.excess_large_keys.get() as u32;
-        LoadStatus {
-            loading_slot_count: self.metrics.loading_slots.get() as u32,
-            cold_large_key_count: (self.metrics.cold_large_keys.get() as u32)
-                .saturating_sub(excess_large_key_count),
-            excess_large_key_count,
-            followed_hot_key_count: self.metrics.followed_hot_keys.get() as u64,
-            published_hot_key_count: self.metrics.published_hot_keys.get() as u64,
-            missing_hot_key_count: self.metrics.missing_hot_keys.get() as u64,
-        }
+        *self.status.lock()
     }
 
     fn get_fetch_client(self: &Arc<Self>) -> &'static FetchClient {

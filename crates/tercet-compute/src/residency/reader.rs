@@ -134,7 +134,11 @@ impl StorageReader {
         let storage_node = self.select_replica(&request);
         let StreamRequest { slot, class, operation, is_paced, attempt, idle_timeout, .. } = request;
         // A follower whose read of the log fails can lose its table.
-        let may_restart = attempt == 0 && !matches!(operation, ReadOperation::ReadLog { .. });
+        let may_restart = attempt == 0
+            && !matches!(
+                operation,
+                ReadOperation::ReadLog { .. } | ReadOperation::FollowLog { .. }
+            );
         let has_key_grant = matches!(operation, ReadOperation::ScanRanges { .. });
         let pop_idle = || self.idle_connections.lock().get_mut(&storage_node)?.pop();
         let connection = match (!is_paced).then(pop_idle).flatten() {

@@ -11,7 +11,7 @@ use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tercet_cluster::{SlotMap, Topology};
+use tercet_cluster::{FOLLOW_LOG_VERSION, SlotMap, Topology};
 use tercet_data::{KeyHasher, SlotTable};
 use tercet_log::message::{HandoffNotice, NoticeKind};
 use tercet_log::{Epoch, Incarnation, LogPosition, NodeId, Slot, SlotRange, Time};
@@ -136,6 +136,9 @@ impl Lifecycle {
         self.scheduler.hasher = KeyHasher::new(topology.hash_seed);
         if topology.has_hot_key_lists() {
             self.scheduler.enable_hot_keys();
+        }
+        if topology.get_cluster_version() >= FOLLOW_LOG_VERSION {
+            self.scheduler.enable_continuous_streams();
         }
         self.reserved_epoch_count = topology.get_reserved_epoch_count();
         let old_placements = mem::replace(&mut self.placements, topology.slots.clone());

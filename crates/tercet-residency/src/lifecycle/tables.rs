@@ -9,10 +9,7 @@ use tercet_log::{LogPosition, Slot, SlotRange, Time};
 
 use super::{ClaimStep, Lifecycle, OwnedTable, Phase, Preload, SlotState, TableOperation};
 use crate::MemoryStatus;
-use crate::scheduler::{CATCH_UP_TIMEOUT, Goal};
-
-/// The controller cancels a preload after 10 minutes, which would discard what it has loaded.
-const MAX_HOT_KEY_WAIT: Duration = Duration::from_mins(8);
+use crate::scheduler::Goal;
 
 impl Lifecycle {
     pub(super) fn queue_operation(&mut self, slot: Slot, operation: TableOperation) {
@@ -101,8 +98,7 @@ impl Lifecycle {
                     self.set_claim_step(slot, ClaimStep::Installed);
                 }
                 OwnedTable::None if self.scheduler.is_followed(slot) => {
-                    let goal = Goal::CatchUp { adopted, deadline: now + CATCH_UP_TIMEOUT };
-                    self.scheduler.set_goal(slot, placement.replicas, goal);
+                    self.scheduler.start_catch_up(now, slot, placement.replicas, adopted);
                     self.set_claim_step(slot, ClaimStep::CatchingUp(adopted));
                 }
                 OwnedTable::None => {
@@ -191,7 +187,7 @@ impl Lifecycle {
         };
         timeout == Some(Duration::ZERO)
             || preloads.all(is_preloaded)
-                && (now >= start_time + timeout.unwrap_or(MAX_HOT_KEY_WAIT)
+                && (timeout.is_some_and(|timeout| now >= start_time + timeout)
                     || self.scheduler.has_hot_keys_loaded(range))
     }
 }

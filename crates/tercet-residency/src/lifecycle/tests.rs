@@ -195,7 +195,7 @@ fn retained_table_that_does_not_catch_up_delays_its_claim_only_briefly() {
     assert!(take_actions(&mut lifecycle).operations.is_empty());
     lifecycle.handle_removed(0, Some((SlotTable::new(KeyHasher::new(0)), make_position(2, 5))));
     let actions = take_actions(&mut lifecycle);
-    assert!(matches!(&actions.loads[..], [load] if matches!(load.work, Work::CatchUp(_))));
+    assert!(matches!(&actions.loads[..], [load] if matches!(load.work, Work::CatchUp { .. })));
     assert!(actions.operations.is_empty());
     let actions = lifecycle.take_actions(Time(0) + CATCH_UP_TIMEOUT, MEMORY);
     let [(_, TableOperation::Install(Some(table)))] = &actions.operations[..] else {

@@ -2,14 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::{AbortHandle, Abortable, Pending, Shared, abortable, pending, select};
 use tercet_log::message::{ReadClass, ReadError, ReadItem, ReadOperation};
-use tercet_log::{LogPosition, Record, Slot};
+use tercet_log::{LogPosition, Lsn, REPLICA_COUNT, Slot};
 
 use super::{Destination, Host, HotKeySelection, ItemStream, Report, Run, StreamRequest, Work};
+use crate::Priority;
 use crate::follower::Follower;
 
 /// Clients wait for a catch-up, so it leaves a silent replica early.
@@ -17,49 +21,89 @@ const CATCH_UP_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
 
 type Followed = BTreeMap<Slot, Arc<Destination>>;
 
+/// The demand for a stream of records, which lasts until its guard is dropped.
+#[derive(Clone)]
+pub(crate) struct Subscription {
+    /// The stream goes on after the end of the logs.
+    is_continuous: bool,
+    cancellation: Shared<Abortable<Pending<()>>>,
+}
+
+pub(crate) struct SubscriptionGuard(AbortHandle);
+
+impl Subscription {
+    pub fn new(is_continuous: bool) -> (Self, SubscriptionGuard) {
+        let (cancellation, handle) = abortable(pending());
+        (Self { is_continuous, cancellation: cancellation.shared() }, SubscriptionGuard(handle))
+    }
+}
+
+impl Drop for SubscriptionGuard {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
 fn get_follower(destination: &Destination) -> &Follower {
     destination.follower.as_ref().expect("only followed tables read the log")
 }
 
+fn list_starts(followed: &Followed) -> Vec<(Slot, Lsn)> {
+    let get_start = |next: &Arc<_>| get_follower(next).get_received_lsn() + 1;
+    followed.iter().map(|(&slot, next)| (slot, get_start(next))).collect()
+}
+
 impl<H: Host> Run<'_, H> {
-    pub(super) async fn follow_logs(&mut self) {
+    pub(super) async fn follow_logs(&mut self, subscription: &Subscription) {
         let destinations = self.load.destinations.iter().filter(|next| !next.is_cancelled());
         let mut followed = Followed::from_iter(destinations.map(|next| (next.slot, next.clone())));
+        let starts = list_starts(&followed);
+        let Some(&(slot, _)) = starts.first() else { return };
+        let operation = match subscription.is_continuous {
+            true => ReadOperation::FollowLog { starts },
+            false => ReadOperation::ReadLog { starts, committed_only: true },
+        };
         // Falling behind would cost a reload, so a successor's reads are not maintenance. A handoff's
         // must not wait behind the scans of the interim owner, which it makes unnecessary.
-        let is_handoff = self.load.priority != crate::Priority::SuccessorKey;
+        let is_handoff = self.load.priority != Priority::SuccessorKey;
         let class = if is_handoff { ReadClass::Recovery } else { ReadClass::Planned };
-        let set_class = |request| StreamRequest { class, ..request };
-        let complete_slots = self.read_logs(&mut followed, set_class).await;
-        for destination in complete_slots.iter().filter_map(|slot| followed.remove(slot)) {
-            let has_records = get_follower(&destination).has_records();
-            self.reports.push((destination, Report::Followed { has_records }));
+        let request = StreamRequest { class, ..self.build_request(slot, operation) };
+        let mut needs_retry = false;
+        let read = async { needs_retry = !self.read_logs(request, &mut followed).await };
+        select(subscription.cancellation.clone(), pin!(read)).await;
+        if needs_retry {
+            self.retry_work(Work::Follow(subscription.clone()), followed.into_values());
         }
-        self.retry_work(Work::Follow, followed.into_values());
     }
 
     pub(super) fn apply_records(&mut self) {
         for destination in self.load.destinations.iter().filter(|next| !next.is_cancelled()) {
-            let result = get_follower(destination).apply_records();
-            self.add_report(destination, result.map_or(Report::Lost, |()| Report::Applied));
+            if get_follower(destination).apply_records().is_err() {
+                self.add_report(destination, Report::Lost);
+            }
         }
     }
 
-    pub(super) async fn catch_up(&mut self, positions: &[LogPosition]) {
+    pub(super) async fn catch_up(&mut self, positions: &[LogPosition], is_current: bool) {
         let destinations = || self.load.destinations.iter();
         let mut followed =
             Followed::from_iter(destinations().map(|next| (next.slot, next.clone())));
         let positions = BTreeMap::from_iter(
             destinations().map(|next| next.slot).zip(positions.iter().copied()),
         );
-        let make_urgent = |request| StreamRequest {
-            class: ReadClass::Demand,
-            idle_timeout: CATCH_UP_IDLE_TIMEOUT,
-            ..request
-        };
         self.take_tables(&mut followed, &positions);
-        self.read_logs(&mut followed, make_urgent).await;
-        self.take_tables(&mut followed, &positions);
+        let starts = list_starts(&followed);
+        if let Some(&(slot, _)) = starts.first() {
+            let operation = ReadOperation::ReadLog { starts, committed_only: true };
+            let request = StreamRequest {
+                class: ReadClass::Demand,
+                idle_timeout: CATCH_UP_IDLE_TIMEOUT
+                    * (1 + self.load.attempt / REPLICA_COUNT as u32),
+                ..self.build_request(slot, operation)
+            };
+            self.read_logs(request, &mut followed).await;
+            self.take_tables(&mut followed, &positions);
+        }
         let is_lost = |(_, report): &&(_, Report)| matches!(report, Report::Lost);
         tracing::info!(
             slot_count = positions.len(),
@@ -69,7 +113,7 @@ impl<H: Host> Run<'_, H> {
             "read the last records of followed slots"
         );
         let positions = followed.keys().map(|slot| positions[slot]).collect();
-        self.retry_work(Work::CatchUp(positions), followed.into_values());
+        self.retry_work(Work::CatchUp { positions, is_current }, followed.into_values());
     }
 
     pub(super) fn trim_table(&mut self, large_keys: &[Bytes], hot_keys: &HotKeySelection) {
@@ -91,57 +135,53 @@ impl<H: Host> Run<'_, H> {
         });
     }
 
-    /// Removes the tables that are lost, and returns the slots whose log was read to its end.
-    async fn read_logs(
-        &mut self,
-        followed: &mut Followed,
-        adjust_request: impl FnOnce(StreamRequest) -> StreamRequest,
-    ) -> Vec<Slot> {
-        let get_start = |next: &Arc<_>| get_follower(next).get_received_lsn() + 1;
-        let starts = Vec::from_iter(followed.iter().map(|(&slot, next)| (slot, get_start(next))));
-        let (mut complete_slots, mut lost_slots) = (Vec::new(), BTreeSet::new());
-        if let Some(&(slot, _)) = starts.first() {
-            let operation = ReadOperation::ReadLog { starts, committed_only: true };
-            let request = adjust_request(self.build_request(slot, operation));
-            let result =
-                self.receive_records(request, followed, &mut complete_slots, &mut lost_slots).await;
-            if let Err(error) = result {
-                tracing::debug!(slot, %error, "cannot read logs");
-            }
-        }
-        for slot in lost_slots {
-            self.reports.extend(followed.remove(&slot).zip(Some(Report::Lost)));
-        }
-        complete_slots
+    /// Removes the tables that are lost. Returns false if another replica should be tried.
+    async fn read_logs(&mut self, request: StreamRequest, followed: &mut Followed) -> bool {
+        let slot = request.slot;
+        let result = self.receive_records(request, followed).await;
+        result.inspect_err(|error| tracing::debug!(slot, %error, "cannot read logs")).is_ok()
     }
 
+    /// A stream that has failed for one slot ends once the others have had their records.
     async fn receive_records(
         &mut self,
         request: StreamRequest,
-        followed: &Followed,
-        complete_slots: &mut Vec<Slot>,
-        lost_slots: &mut BTreeSet<Slot>,
+        followed: &mut Followed,
     ) -> io::Result<()> {
         let mut stream = self.host.open_stream(request).await?;
-        while let Some(item) = stream.next_item(self.load.priority).await? {
+        let mut unanswered_slots = BTreeSet::from_iter(followed.keys().copied());
+        let (slot_count, mut result) = (followed.len(), Ok(()));
+        while !(unanswered_slots.is_empty() && (result.is_err() || followed.len() < slot_count))
+            && let Some(item) = stream.next_item(self.load.priority).await?
+        {
             match item {
                 ReadItem::Records(_) if followed.values().all(|next| next.is_cancelled()) => break,
                 ReadItem::Records(batch) => {
-                    let records: Vec<Record> =
+                    let records: Vec<_> =
                         batch.decode().collect::<Result<_, _>>().map_err(io::Error::other)?;
                     for group in records.chunk_by(|a, b| a.header().slot == b.header().slot) {
                         let slot = group[0].header().slot;
                         let Some(destination) = followed.get(&slot) else { continue };
                         if get_follower(destination).add_records(group.iter().cloned()).is_err() {
-                            lost_slots.insert(slot);
+                            self.reports.extend(followed.remove(&slot).zip(Some(Report::Lost)));
                         }
                     }
                 }
-                ReadItem::LogEnd { slot, .. } => complete_slots.push(slot),
-                ReadItem::Failed { slot, error: ReadError::TooOld } => _ = lost_slots.insert(slot),
+                ReadItem::LogEnd { slot, .. } => {
+                    unanswered_slots.remove(&slot);
+                    followed.get(&slot).inspect(|next| get_follower(next).mark_log_end());
+                }
+                ReadItem::Failed { slot, error: ReadError::TooOld } => {
+                    unanswered_slots.remove(&slot);
+                    self.reports.extend(followed.remove(&slot).zip(Some(Report::Lost)));
+                }
+                ReadItem::Failed { slot, error } => {
+                    unanswered_slots.remove(&slot);
+                    result = Err(io::Error::other(error));
+                }
                 _ => {}
             }
         }
-        Ok(())
+        result
     }
 }

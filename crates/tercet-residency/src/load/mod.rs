@@ -22,6 +22,7 @@ pub(crate) use self::hot_keys::HotKeySelection;
 pub use self::key::read_whole_key;
 pub(crate) use self::key::{KeyLoad, KeyResult, MemberRanges};
 pub(crate) use self::listing::Listing;
+pub(crate) use self::log::{Subscription, SubscriptionGuard};
 pub(crate) use self::publishing::{Sweep, SweepSummary};
 use crate::follower::{Barrier, Follower};
 use crate::{MemoryStatus, Priority};
@@ -142,12 +143,16 @@ pub(crate) enum Work {
     /// Loads a large key, or divides it into member ranges.
     Key(Arc<KeyLoad>),
     MemberRange(Arc<MemberRanges>, HashRange),
-    /// Receives the new committed records of followed tables.
-    Follow,
+    /// Receives the committed records of followed tables.
+    Follow(Subscription),
     /// Applies those.
     Apply,
     /// Follows up to these positions, one per destination, and returns the tables.
-    CatchUp(Vec<LogPosition>),
+    CatchUp {
+        positions: Vec<LogPosition>,
+        /// The tables lack only the last few records.
+        is_current: bool,
+    },
     /// Reduces a followed table to these large keys and hot keys.
     Trim(Vec<Bytes>, HotKeySelection),
     /// Compares the tables with these selections, one per destination.
@@ -175,10 +180,6 @@ pub(crate) enum Report {
     /// A scan has omitted this key for its size.
     FoundLargeKey(Bytes, u64),
     FinishedKey(Bytes, KeyResult),
-    Followed {
-        has_records: bool,
-    },
-    Applied,
     MissingHotKeys(Vec<u32>),
     /// No replica has supplied a hot key.
     FailedHotKey,
@@ -205,7 +206,10 @@ impl Load {
 
     /// Whether it may keep its thread busy. The others should not wait for a thread behind it.
     pub fn is_bulk(&self) -> bool {
-        !matches!(self.work, Work::List { .. } | Work::Follow | Work::CatchUp(_))
+        !matches!(
+            self.work,
+            Work::List { .. } | Work::Follow(_) | Work::CatchUp { is_current: true, .. }
+        )
     }
 
     pub(crate) fn is_paced(&self) -> bool {
@@ -230,9 +234,9 @@ impl Load {
             Work::Scan(hash_range) => run.scan_slots(*hash_range).await,
             Work::Key(key) => run.load_key(key).await,
             Work::MemberRange(ranges, range) => run.load_member_range(ranges, *range).await,
-            Work::Follow => run.follow_logs().await,
+            Work::Follow(subscription) => run.follow_logs(subscription).await,
             Work::Apply => run.apply_records(),
-            Work::CatchUp(positions) => run.catch_up(positions).await,
+            Work::CatchUp { positions, is_current } => run.catch_up(positions, *is_current).await,
             Work::Trim(large_keys, hot_keys) => run.trim_table(large_keys, hot_keys),
             Work::CheckHotKeys(selections) => run.check_hot_keys(selections).await,
             Work::HotKeys(prefixes) => run.load_hot_keys(prefixes).await,

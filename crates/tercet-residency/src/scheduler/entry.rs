@@ -12,9 +12,6 @@ use crate::Priority;
 use crate::follower::Follower;
 use crate::load::{Destination, KeyLoad, KeyResult, Listing, Work};
 
-/// Each pass over the log is shorter than the one before, and the last is left to the claim.
-const HANDOFF_PASS_COUNT: u8 = 3;
-
 /// What a slot's table should hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Goal {
@@ -29,7 +26,7 @@ pub(crate) enum Goal {
     /// The same with all keys, in a cluster whose version has no lists of hot keys.
     AllKeys,
     /// A claim takes the table at this position, or else serves without it at the deadline.
-    CatchUp { adopted: LogPosition, deadline: Time },
+    CatchUp { adopted: LogPosition, deadline: Time, is_current: bool },
 }
 
 impl Goal {
@@ -84,9 +81,6 @@ pub(super) struct Entry {
     pub write_rate: f32,
     /// The followed table may hold other keys than `keys`.
     pub needs_trimming: bool,
-    /// A pass over the log has succeeded.
-    pub has_followed: bool,
-    pub remaining_pass_count: u8,
 }
 
 impl Entry {
@@ -106,8 +100,6 @@ impl Entry {
             listing: None,
             is_listing_stale: false,
             write_rate: 0.0,
-            has_followed: false,
-            remaining_pass_count: HANDOFF_PASS_COUNT,
         }
     }
 
@@ -122,7 +114,7 @@ impl Entry {
     pub fn get_load_count(&mut self, work: &Work) -> Option<&mut u32> {
         match work {
             Work::List { .. } => Some(&mut self.list_count),
-            Work::Follow | Work::CatchUp(_) => Some(&mut self.log_count),
+            Work::Follow(_) | Work::CatchUp { .. } => Some(&mut self.log_count),
             Work::Apply => Some(&mut self.apply_count),
             Work::Scan(_) => Some(&mut self.scan_count),
             Work::HotKeys(_) => Some(&mut self.hot_keys.loading_count),
@@ -162,13 +154,18 @@ impl Entry {
         self.listing.is_some() && self.keys.values().all(|state| matches!(state, KeyState::Loaded))
     }
 
-    /// Records that a pass over the log is applied. Returns whether a handoff waits for more.
-    pub fn finish_pass(&mut self) -> bool {
-        self.has_followed = true;
-        let is_loaded = self.is_loaded();
-        self.remaining_pass_count = self.remaining_pass_count.saturating_sub(is_loaded.into());
-        matches!(self.goal, Goal::HotKeys | Goal::AllKeys)
-            && (self.listing.is_none() || is_loaded && self.remaining_pass_count > 0)
+    pub fn needs_listing(&self) -> bool {
+        let is_due = match self.goal {
+            Goal::Owned => self.listing.is_none(),
+            Goal::Successor => self.listing.is_none() || self.is_listing_stale,
+            // A table that cannot catch up is replaced before anything is loaded into it.
+            Goal::HotKeys | Goal::AllKeys => {
+                (self.listing.is_none() || self.goal.follows_listings() && self.is_listing_stale)
+                    && self.get_follower().is_none_or(|follower| follower.has_reached_log_end())
+            }
+            Goal::Retained | Goal::CatchUp { .. } => false,
+        };
+        is_due && self.list_count == 0
     }
 
     pub fn is_active(&self) -> bool {
@@ -176,7 +173,8 @@ impl Entry {
         let has_hot_keys = !self.hot_keys.selection.list.hash_prefixes.is_empty();
         self.get_follower().is_some()
             || has_large_keys
-            || self.goal.follows_listings() && (self.is_listing_stale || has_hot_keys)
+            || self.goal.follows_listings()
+                && (self.listing.is_none() || self.is_listing_stale || has_hot_keys)
     }
 
     pub fn is_loaded(&self) -> bool {

@@ -10,6 +10,7 @@ use tercet_log::message::HotKeyList;
 use tercet_log::{REPLICA_COUNT, Slot, SlotRange, Time};
 
 use super::entry::{Entry, Goal};
+use super::warmth::WarmUps;
 use super::{LoadScheduler, MemoryStatus};
 use crate::Priority;
 use crate::load::{Destinations, HotKeySelection, Load, Sweep, SweepSummary, Work};
@@ -23,8 +24,6 @@ const MAX_PREFIXES_PER_REQUEST: usize = 64 << 10;
 const MAX_SLOTS_PER_CHECK: usize = 256;
 /// A table that cannot hold its whole list holds the prefixes below some number of these steps.
 const FRACTION_STEP_COUNT: u64 = 64;
-/// Keys become hot all the time, so a handoff does not wait for this percentage of them.
-const MAX_MISSING_PERCENT: usize = 1;
 
 /// What the scheduler knows about one slot's hot keys.
 #[derive(Default)]
@@ -33,9 +32,11 @@ pub(super) struct HotKeyState {
     pub selection: HotKeySelection,
     /// The table must be compared with `selection`.
     pub is_check_due: bool,
-    is_checked: bool,
+    pub is_checked: bool,
     /// What the last check found, apart from what loads have taken.
     missing_prefixes: Vec<u32>,
+    /// The most that any check has found.
+    max_missing_count: usize,
     pub loading_count: u32,
 }
 
@@ -66,6 +67,7 @@ pub(super) struct HotKeyPlanner {
     /// Includes the slots that have missing prefixes.
     missing_slots: BTreeSet<(Priority, Slot)>,
     load_counts: BTreeMap<Priority, usize>,
+    pub warm_ups: WarmUps,
     /// `None` while a sweep runs.
     sweep_time: Option<Time>,
     sweep_count: u32,
@@ -82,6 +84,7 @@ impl HotKeyPlanner {
             step_counts: [FRACTION_STEP_COUNT; 2],
             missing_slots: BTreeSet::new(),
             load_counts: BTreeMap::new(),
+            warm_ups: WarmUps::default(),
             sweep_time: Some(Time(0)),
             sweep_count: 0,
             active_bytes: 0,
@@ -91,7 +94,10 @@ impl HotKeyPlanner {
     }
 
     pub fn count_load(&mut self, load: &Load, change: i32) {
-        if let Work::HotKeys(_) = load.work {
+        if let Work::HotKeys(prefixes) = &load.work {
+            if change < 0 {
+                self.warm_ups.record_reads(load.priority, prefixes.len());
+            }
             let count = self.load_counts.entry(load.priority).or_default();
             *count = count.strict_add_signed(change as isize);
         } else if matches!(load.work, Work::Publish(_)) && change < 0 {
@@ -115,10 +121,14 @@ impl HotKeyPlanner {
     }
 
     pub fn set_missing_prefixes(&mut self, slot: Slot, entry: &mut Entry, prefixes: Vec<u32>) {
+        let (priority, state) = (entry.goal.get_hot_key_priority(), &mut entry.hot_keys);
         if !prefixes.is_empty() {
-            self.missing_slots.insert((entry.goal.get_hot_key_priority(), slot));
+            self.missing_slots.insert((priority, slot));
         }
-        (entry.hot_keys.missing_prefixes, entry.hot_keys.is_checked) = (prefixes, true);
+        let added_count = prefixes.len().saturating_sub(state.max_missing_count);
+        self.warm_ups.add_missing_keys(priority, added_count);
+        state.max_missing_count += added_count;
+        (state.missing_prefixes, state.is_checked) = (prefixes, true);
     }
 }
 
@@ -130,17 +140,6 @@ impl LoadScheduler {
 
     pub fn has_hot_key_lists(&self) -> bool {
         self.hot_keys.is_enabled
-    }
-
-    /// Whether the followed tables of `range` hold nearly all of the hot keys that fit.
-    pub fn has_hot_keys_loaded(&self, range: SlotRange) -> bool {
-        let entries = self.entries.iter_range(range).map(|(_, entry)| entry);
-        let (mut selected_count, mut missing_count) = (0, 0);
-        for Entry { hot_keys, .. } in entries.filter(|entry| entry.get_follower().is_some()) {
-            selected_count += hot_keys.selection.prefix_count;
-            missing_count += hot_keys.count_missing_keys();
-        }
-        missing_count * 100 <= selected_count * MAX_MISSING_PERCENT
     }
 
     /// Divides the memory for followed keys. Handoffs come first, since their slots are about to be owned.
@@ -201,6 +200,9 @@ impl LoadScheduler {
                 && let Some((destinations, prefixes)) = self.take_missing_prefixes(priority)
             {
                 self.push_load(now, Load::new(Work::HotKeys(prefixes), destinations, priority));
+            }
+            if self.hot_keys.load_counts.get(&priority).is_none_or(|&count| count == 0) {
+                self.hot_keys.warm_ups.finish_warm_up(priority);
             }
         }
     }

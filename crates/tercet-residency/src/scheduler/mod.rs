@@ -1,9 +1,11 @@
 //! Plans the loads that bring each slot's table to its goal (`journal/cold-load-scheduler.md`).
 
 mod entry;
+mod following;
 mod hot_keys;
 mod queue;
 mod successors;
+mod warmth;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,6 +19,7 @@ use tercet_log::{HashRange, LogPosition, Slot, SlotRange, Time};
 
 use self::entry::{Entry, KeyState};
 pub(crate) use self::entry::{Goal, KeyWaiter};
+use self::following::LogStreams;
 use self::hot_keys::{HotKeyPlanner, HotKeyState};
 use self::queue::LoadQueue;
 use crate::follower::Follower;
@@ -24,10 +27,12 @@ use crate::load::{Destination, Destinations, KeyLoad, Listing, Load, Outcome, Re
 use crate::slot_array::SlotArray;
 use crate::{MemoryStatus, Priority};
 
-/// Shorter than a flush, so that the records are still in the replica's memory.
-const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
-/// Clients wait meanwhile. After this long, serving with no key resident is the lesser cost.
+/// How often the followed tables apply their records, and are fitted to the memory limit.
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// Clients wait for a table that lags. After this long, serving with no key resident is the lesser cost.
 pub(crate) const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(300);
+/// A current table is late only if the node or storage is slow, which would delay fetches too.
+pub(crate) const CURRENT_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 const WRITE_RATE_SMOOTHING: f32 = 1.0 / 16.0;
 const MAX_SLOTS_PER_SCAN: usize = 256;
 /// These scans all run at once, and each has a connection.
@@ -64,6 +69,10 @@ pub struct LoadStatus {
     pub followed_hot_key_count: u64,
     /// The hot keys of any slot that it has yet to load.
     pub missing_hot_key_count: u64,
+    /// Those for which a handoff or a restart of another node waits.
+    pub awaited_hot_key_count: u64,
+    /// The node lacks most of the hot keys of its own slots.
+    pub is_cold: bool,
     /// The hot keys in the lists that the node has last published.
     pub published_hot_key_count: u64,
 }
@@ -78,9 +87,10 @@ pub(crate) struct LoadScheduler {
     pub loading_slots: BTreeSet<Slot>,
     queue: LoadQueue,
     hot_keys: HotKeyPlanner,
-    /// Slots that may need a listing or a pass over their log now.
+    log_streams: LogStreams,
+    /// Slots that may need a listing, a check or a read of their log now.
     due_slots: BTreeSet<Slot>,
-    follow_time: Time,
+    tick_time: Time,
     listing_time: Time,
     catch_up_deadlines: BTreeSet<Time>,
     /// The tables of finished catch-ups, or `None` where they failed.
@@ -99,7 +109,8 @@ impl LoadScheduler {
             active_slots: BTreeSet::new(),
             loading_slots: BTreeSet::new(),
             due_slots: BTreeSet::new(),
-            follow_time: Time(0),
+            log_streams: LogStreams::default(),
+            tick_time: Time(0),
             listing_time: Time(0),
             catch_up_deadlines: BTreeSet::new(),
             caught_up_tables: Vec::new(),
@@ -115,6 +126,25 @@ impl LoadScheduler {
         self.entries.get(slot).is_some_and(|entry| entry.get_follower().is_some())
     }
 
+    /// Call it once the cluster version has `FollowLog`.
+    pub fn enable_continuous_streams(&mut self) {
+        self.log_streams.is_continuous = true;
+    }
+
+    /// Brings the followed table of `slot` to `adopted`, for `caught_up_tables`.
+    pub fn start_catch_up(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        replicas: ReplicaSet,
+        adopted: LogPosition,
+    ) {
+        let is_current = self.entries[slot].get_follower().is_some_and(|next| next.is_current());
+        let deadline = now + if is_current { CURRENT_CATCH_UP_TIMEOUT } else { CATCH_UP_TIMEOUT };
+        self.catch_up_deadlines.insert(deadline);
+        self.set_goal(slot, replicas, Goal::CatchUp { adopted, deadline, is_current });
+    }
+
     /// Cancels the loads of a different goal, and keeps a followed table for the new one.
     pub fn set_goal(&mut self, slot: Slot, replicas: ReplicaSet, goal: Goal) {
         match self.entries.get_mut(slot) {
@@ -124,9 +154,6 @@ impl LoadScheduler {
                 *entry = Entry::new(goal, replicas, destination);
             }
             _ => self.insert_entry(slot, Entry::new(goal, replicas, Destination::new(slot, None))),
-        }
-        if let Goal::CatchUp { deadline, .. } = goal {
-            self.catch_up_deadlines.insert(deadline);
         }
         self.loading_slots.extend((goal == Goal::Owned).then_some(slot));
         self.update_loading_slots(slot);
@@ -221,25 +248,8 @@ impl LoadScheduler {
         self.entries.get(slot).is_some_and(|entry| match entry.get_follower() {
             None => entry.listing.is_some(),
             Some(_) if is_overdue => entry.has_large_keys_loaded(),
-            Some(_) => entry.is_loaded() && entry.remaining_pass_count == 0,
+            Some(follower) => entry.is_loaded() && follower.is_current(),
         })
-    }
-
-    pub fn get_status(&self) -> LoadStatus {
-        let successors = || self.iter_active_entries().filter(|(_, e)| e.goal == Goal::Successor);
-        let followed = || self.iter_active_entries().filter(|(_, e)| e.goal.follows_listings());
-        let loading = self.loading_slots.iter().map(|&slot| (slot, &self.entries[slot]));
-        let count_missing = |(_, entry): (_, &Entry)| entry.hot_keys.count_missing_keys() as u64;
-        LoadStatus {
-            followed_hot_key_count: followed()
-                .map(|(_, entry)| entry.hot_keys.selection.prefix_count as u64)
-                .sum(),
-            published_hot_key_count: self.hot_keys.published_count,
-            missing_hot_key_count: followed().chain(loading).map(count_missing).sum(),
-            loading_slot_count: self.loading_slots.len() as u32,
-            cold_large_key_count: successors().map(|(_, e)| e.count_loading_keys() as u32).sum(),
-            excess_large_key_count: successors().map(|(_, e)| e.count_excess_keys() as u32).sum(),
-        }
     }
 
     /// The owned table of `slot` needs no loading but that of evicted keys.
@@ -254,8 +264,7 @@ impl LoadScheduler {
         let Outcome { load, reports, next_loads, sweep_summary } = outcome;
         self.queue.handle_finished(&load);
         self.count_load(&load, -1);
-        let (mut listed_slots, mut unapplied, mut swept_lists) =
-            (Vec::new(), Vec::new(), Vec::new());
+        let (mut listed_slots, mut swept_lists) = (Vec::new(), Vec::new());
         for (destination, report) in reports {
             let slot = destination.slot;
             let Some(entry) = self.entries.get_mut(slot).filter(|_| !destination.is_cancelled())
@@ -281,11 +290,6 @@ impl LoadScheduler {
                 }
                 Report::FoundLargeKey(key, bytes) => _ = self.start_key(now, slot, key, bytes),
                 Report::FinishedKey(key, result) => entry.finish_key(key, result),
-                Report::Followed { .. } if entry.apply_count > 0 => {}
-                Report::Followed { has_records: true } => unapplied.push(destination),
-                Report::Followed { has_records: false } | Report::Applied => {
-                    self.due_slots.extend(entry.finish_pass().then_some(slot));
-                }
                 Report::MissingHotKeys(prefixes) => {
                     self.hot_keys.set_missing_prefixes(slot, entry, prefixes);
                 }
@@ -296,9 +300,6 @@ impl LoadScheduler {
             }
         }
         next_loads.into_iter().for_each(|load| self.push_load(now, load));
-        if !unapplied.is_empty() {
-            self.push_load(now, Load::new(Work::Apply, unapplied, load.priority));
-        }
         self.plan_loads(now, &listed_slots);
         if let Some(summary) = sweep_summary {
             self.finish_sweep(now, summary, swept_lists);
@@ -339,6 +340,7 @@ impl LoadScheduler {
             let is_owned = entry.goal == Goal::Owned;
             if !is_owned && entry.get_follower().is_none() {
                 self.replace_follower(slot, true);
+                self.due_slots.insert(slot);
             }
             let entry = self.entries.get_mut(slot).expect("the slot was listed");
             let listing: &mut Listing = entry.listing.as_mut().expect("the slot was listed");
@@ -416,7 +418,7 @@ impl LoadScheduler {
 
     pub fn next_timeout(&self) -> Time {
         let deadlines = self.catch_up_deadlines.first().copied().into_iter();
-        deadlines.chain(self.queue.next_timeout()).fold(self.follow_time, Time::min)
+        deadlines.chain(self.queue.next_timeout()).fold(self.tick_time, Time::min)
     }
 
     /// Handles the timeouts, and returns the loads to run.
@@ -428,11 +430,15 @@ impl LoadScheduler {
                 self.finish_catch_up(slot, None);
             }
         }
-        if now >= self.follow_time {
-            self.follow_time = now + FOLLOW_INTERVAL;
+        let is_tick = now >= self.tick_time;
+        if is_tick {
+            self.tick_time = now + TICK_INTERVAL;
             self.shrink_retained_tables(now, memory);
             self.active_slots.retain(|&slot| self.entries.get(slot).is_some_and(Entry::is_active));
-            self.due_slots.extend(&self.active_slots);
+            self.due_slots.extend(self.active_slots.iter().filter(|&&slot| {
+                self.entries[slot].needs_listing() || self.entries[slot].hot_keys.is_check_due
+            }));
+            self.start_applying(now);
             self.start_sweep(now);
         }
         if now >= self.listing_time {
@@ -443,50 +449,46 @@ impl LoadScheduler {
                 self.request_listing(slot);
             }
         }
-        self.poll_due_slots(now);
+        if self.poll_due_slots(now) || is_tick {
+            self.update_log_streams(now);
+        }
         self.start_hot_key_loads(now);
         self.queue.start_loads(now, memory.get_demand_budget())
     }
 
-    /// Slots with the same replicas and goal share one request.
-    fn poll_due_slots(&mut self, now: Time) {
+    /// Slots with the same replicas and goal share one request. Returns whether a followed table
+    /// lacks a stream.
+    fn poll_due_slots(&mut self, now: Time) -> bool {
         let mut listings = BTreeMap::<_, Destinations>::new();
-        let mut passes = BTreeMap::<_, (Destinations, Vec<_>)>::new();
-        let due_slots = std::mem::take(&mut self.due_slots);
+        let mut catch_ups = BTreeMap::<_, (Destinations, Vec<_>)>::new();
+        let (due_slots, mut needs_stream) = (std::mem::take(&mut self.due_slots), false);
         self.check_hot_keys(now, &due_slots);
         for slot in due_slots {
             let Some(entry) = self.entries.get_mut(slot) else { continue };
-            let group = (entry.replicas, entry.goal.get_key_priority());
-            let needs_listing = match entry.goal {
-                Goal::Owned => entry.listing.is_none(),
-                Goal::Successor => entry.listing.is_none() || entry.is_listing_stale,
-                // A table that cannot catch up is replaced before anything is loaded into it.
-                Goal::HotKeys | Goal::AllKeys => {
-                    (entry.listing.is_none()
-                        || entry.goal.follows_listings() && entry.is_listing_stale)
-                        && (entry.has_followed || entry.get_follower().is_none())
-                }
-                Goal::Retained | Goal::CatchUp { .. } => false,
-            };
-            if needs_listing && entry.list_count == 0 {
+            if entry.needs_listing() {
                 entry.is_listing_stale = false;
+                let group = (entry.replicas, entry.goal.get_key_priority());
                 listings.entry(group).or_default().push(entry.destination.clone());
             }
-            if entry.get_follower().is_some() && entry.log_count == 0 {
-                let (destinations, positions) = passes.entry(group).or_default();
-                destinations.push(entry.destination.clone());
-                if let Goal::CatchUp { adopted, .. } = entry.goal {
+            match entry.goal {
+                _ if entry.get_follower().is_none() || entry.log_count > 0 => {}
+                Goal::CatchUp { adopted, is_current, .. } => {
+                    let (destinations, positions) =
+                        catch_ups.entry((entry.replicas, is_current)).or_default();
+                    destinations.push(entry.destination.clone());
                     positions.push(adopted);
                 }
+                _ => needs_stream = true,
             }
         }
         for ((_, priority), destinations) in listings {
             let work = Work::List { has_hot_keys: self.hot_keys.is_enabled };
             self.push_load(now, Load::new(work, destinations, priority));
         }
-        for ((_, priority), (destinations, positions)) in passes {
-            let work = if positions.is_empty() { Work::Follow } else { Work::CatchUp(positions) };
-            self.push_load(now, Load::new(work, destinations, priority));
+        for ((_, is_current), (destinations, positions)) in catch_ups {
+            let work = Work::CatchUp { positions, is_current };
+            self.push_load(now, Load::new(work, destinations, Priority::OwnedKey));
         }
+        needs_stream
     }
 }

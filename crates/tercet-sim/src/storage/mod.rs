@@ -1,5 +1,6 @@
 //! A storage host: a simulated disk, and the production startup sequence on it.
 
+mod log_streams;
 mod process;
 
 use std::sync::{Arc, Mutex};

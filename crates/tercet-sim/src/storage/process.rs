@@ -8,13 +8,16 @@ use std::time::Duration;
 use rand::RngExt;
 use tercet_engine::Result;
 use tercet_log::Time;
-use tercet_log::message::{Hello, LeaseRequest, ReadResponse, ReplicaMessage, WriterMessage};
+use tercet_log::message::{
+    Hello, LeaseRequest, ReadOperation, ReadResponse, ReplicaMessage, WriterMessage,
+};
 use tercet_log::replica::Admission;
 use tercet_simdisk::SimulatedFileSystem;
 use tercet_storage::node::{
     BatchOutcome, BatchWriter, CopyReceiver, FragmentAssembler, FragmentError, StorageNode,
 };
 
+use super::log_streams::LogStreams;
 use crate::config::Config;
 use crate::context::{Context, HostId, Timer};
 use crate::controller::Session;
@@ -37,6 +40,7 @@ pub struct StorageProcess {
     append_sockets: BTreeMap<Socket, Vec<Packet>>,
     assemblers: BTreeMap<Socket, FragmentAssembler<SimulatedFileSystem>>,
     copies: BTreeMap<Socket, (CopyReceiver<SimulatedFileSystem>, Time)>,
+    log_streams: LogStreams,
 }
 
 /// The server logs any other error, and retries the work later.
@@ -52,7 +56,11 @@ fn keep_fatal_error<T>(result: Result<T>) -> Result<()> {
 }
 
 /// Real responses are split by size. This lets faults interrupt the simulation's small ones.
-fn send_items_separately(context: &mut Context, socket: Socket, mut response: ReadResponse) {
+pub(super) fn send_items_separately(
+    context: &mut Context,
+    socket: Socket,
+    mut response: ReadResponse,
+) {
     let split_count = response.items.len().saturating_sub(1);
     for item in response.items.drain(..split_count) {
         let part = ReadResponse::new(response.request_id, vec![item], false);
@@ -81,6 +89,7 @@ impl StorageProcess {
             append_sockets: BTreeMap::new(),
             assemblers: BTreeMap::new(),
             copies: BTreeMap::new(),
+            log_streams: LogStreams::default(),
         }
     }
 
@@ -100,6 +109,7 @@ impl StorageProcess {
                     self.run_background_work(context)?;
                 }
                 self.send_report(context, session);
+                self.log_streams.report_progress(context);
                 self.needs_batch = true;
             }
             _ => {
@@ -241,6 +251,11 @@ impl StorageProcess {
                     self.send_report(context, session);
                 }
             }
+            Packet::ReadRequest(ref request)
+                if let ReadOperation::FollowLog { starts } = &request.operation =>
+            {
+                self.log_streams.open_stream(context, node, socket, starts);
+            }
             Packet::ReadRequest(request) => node.serve_read(&request, &mut |response| {
                 send_items_separately(context, socket, response);
                 ControlFlow::Continue(())
@@ -254,6 +269,7 @@ impl StorageProcess {
                 self.append_sockets.remove(&socket);
                 self.confirmation_sockets.remove(&socket);
                 self.assemblers.remove(&socket);
+                self.log_streams.close_stream(socket);
                 if let Some(hello) = self.lease_sockets.remove(&socket) {
                     node.close_lease_connection(&hello, socket.into(), now);
                     self.send_report(context, session);
@@ -329,6 +345,7 @@ impl StorageProcess {
             }
         }
         drop(replica);
+        self.log_streams.send_commits(context);
         for request in own_requests {
             context.statistics.witness_log_reads += 1;
             let receiver = CopyReceiver::new(request.request_id);

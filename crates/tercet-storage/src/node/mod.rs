@@ -27,6 +27,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 pub use batch::{BatchOutcome, BatchWriter};
 pub use copy::CopyReceiver;
 pub use digest::SlotDigest;
+pub use follow::LogStream;
 pub use fragments::{FragmentAssembler, FragmentError};
 use parking_lot::{Mutex, MutexGuard};
 pub use read::finish_fetch;

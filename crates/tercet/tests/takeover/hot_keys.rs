@@ -31,7 +31,7 @@ fn send_to_keys(
     send_commands(client, indexes.map(build_command));
 }
 
-fn sum_metric(cluster: &Cluster, name: &str) -> u64 {
+pub(super) fn sum_metric(cluster: &Cluster, name: &str) -> u64 {
     let nodes = cluster.find_nodes(Role::Compute).into_iter();
     nodes.map(|index| read_metric(cluster, index, name)).sum()
 }
@@ -40,6 +40,14 @@ fn wait_for_successor(cluster: &Cluster, key_count: usize) {
     wait_until("the successor to hold the hot keys", TIMEOUT, || {
         sum_metric(cluster, "followed_hot_keys") == key_count as u64
             && sum_metric(cluster, "missing_hot_keys") == 0
+    });
+}
+
+pub(super) fn wait_for_restart_check(cluster: &Cluster) {
+    wait_until("check-restart to succeed", TIMEOUT, || {
+        let status = cluster.run_command(&["status"]);
+        let output = cluster.build_command(&["check-restart"]).output().unwrap();
+        !status.contains("Compute nodes down") && output.status.success()
     });
 }
 
@@ -160,4 +168,42 @@ fn added_node_holds_the_hot_keys_of_its_share_when_it_gets_it() {
             .any(|key| client.find_owner_address(key).unwrap() == cluster.node(new_node).address)
     });
     assert_no_fetch(&cluster, new_node);
+}
+
+#[test]
+fn restart_check_waits_until_a_restarted_successor_holds_its_hot_keys() {
+    // The hot keys take 5 s to load, and the successor's own slots have none.
+    const MANY_KEYS: Range<usize> = 0..300;
+    let (mut cluster, mut client) = start_with_strings(Cluster::builder());
+    send_to_keys(&mut client, MANY_KEYS, "GET", &[]);
+    wait_for_successor(&cluster, MANY_KEYS.len());
+    let is_successor = |&node: &NodeIndex| read_metric(&cluster, node, "followed_hot_keys") > 0;
+    let successor = cluster.find_nodes(Role::Compute).into_iter().find(is_successor).unwrap();
+    cluster.restart(successor);
+    wait_until("the status to show the missing keys", TIMEOUT, || {
+        cluster.run_command(&["status"]).contains("Hot keys that successors are loading")
+    });
+    wait_for_restart_check(&cluster);
+    cluster.kill(cluster.find_owner("slot"));
+    let owner = assert_values(&cluster, MANY_KEYS, "");
+    assert!(read_metric(&cluster, owner, "fetch_duration_seconds_count") <= 3);
+}
+
+#[test]
+fn successor_does_not_poll_the_log() {
+    let (cluster, mut client) = start_with_strings(Cluster::builder());
+    send_to_keys(&mut client, HOT_KEYS, "GET", &[]);
+    wait_for_successor(&cluster, HOT_KEYS.len());
+    let count_log_reads = || -> u64 {
+        let nodes = cluster.find_nodes(Role::Storage).into_iter();
+        nodes.map(|index| cluster.node(index).read_metric("tercet_storage_log_reads_total")).sum()
+    };
+    let old_count = count_log_reads();
+    for is_long in [true, false].repeat(10) {
+        send_to_keys(&mut client, HOT_KEYS, "SET", &[&"!".repeat(if is_long { 5000 } else { 1 })]);
+        wait_until("the successor to apply the writes", TIMEOUT, || {
+            (sum_metric(&cluster, "followed_bytes") > 250_000) == is_long
+        });
+    }
+    assert!(count_log_reads() - old_count < 10);
 }

@@ -3,6 +3,7 @@
 mod clocks;
 mod cold_slots;
 mod hot_keys;
+mod random_commands;
 mod zone_reads;
 
 use std::collections::BTreeSet;

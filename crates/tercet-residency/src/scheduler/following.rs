@@ -1,0 +1,73 @@
+//! Keeps one stream of log records open for each group of followed tables.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tercet_cluster::ReplicaSet;
+use tercet_log::Time;
+
+use super::LoadScheduler;
+use super::entry::Goal;
+use crate::Priority;
+use crate::load::{Destinations, Load, Subscription, SubscriptionGuard, Work};
+
+/// A stream that had to leave the nearest replica returns to it after at most this time.
+const MAX_STREAM_AGE: Duration = Duration::from_secs(30);
+
+struct LogStream {
+    _guard: SubscriptionGuard,
+    slot_count: usize,
+    start_time: Time,
+}
+
+#[derive(Default)]
+pub(super) struct LogStreams {
+    /// The cluster version has `FollowLog`. Until then a stream ends at the end of the logs.
+    pub is_continuous: bool,
+    streams: BTreeMap<(ReplicaSet, Priority), LogStream>,
+}
+
+impl LoadScheduler {
+    /// Replaces the streams whose groups have changed. A replacement costs one read of the logs.
+    pub(super) fn update_log_streams(&mut self, now: Time) {
+        let mut groups = BTreeMap::<_, (Vec<_>, usize)>::new();
+        for (slot, entry) in self.iter_active_entries() {
+            if entry.get_follower().is_some() && !matches!(entry.goal, Goal::CatchUp { .. }) {
+                let group = (entry.replicas, entry.goal.get_key_priority());
+                let (slots, streamed_count) = groups.entry(group).or_default();
+                slots.push(slot);
+                *streamed_count += usize::from(entry.log_count > 0);
+            }
+        }
+        self.log_streams.streams.retain(|group, stream| {
+            groups.get(group).is_some_and(|(slots, streamed_count)| {
+                [slots.len(), *streamed_count] == [stream.slot_count; 2]
+                    && now < stream.start_time + MAX_STREAM_AGE
+            })
+        });
+        for (group, (slots, _)) in groups {
+            if self.log_streams.streams.contains_key(&group) {
+                continue;
+            }
+            let (subscription, guard) = Subscription::new(self.log_streams.is_continuous);
+            let stream = LogStream { _guard: guard, slot_count: slots.len(), start_time: now };
+            self.log_streams.streams.insert(group, stream);
+            let destinations = slots.iter().map(|&slot| self.entries[slot].destination.clone());
+            let load = Load::new(Work::Follow(subscription), destinations.collect(), group.1);
+            self.push_load(now, load);
+        }
+    }
+
+    /// Applies the records that the streams have received.
+    pub(super) fn start_applying(&mut self, now: Time) {
+        let entries = self.iter_active_entries().map(|(_, entry)| entry).filter(|entry| {
+            entry.apply_count == 0
+                && !matches!(entry.goal, Goal::CatchUp { .. })
+                && entry.get_follower().is_some_and(|follower| follower.has_records())
+        });
+        let destinations = Destinations::from_iter(entries.map(|entry| entry.destination.clone()));
+        if !destinations.is_empty() {
+            self.push_load(now, Load::new(Work::Apply, destinations, Priority::SuccessorKey));
+        }
+    }
+}
