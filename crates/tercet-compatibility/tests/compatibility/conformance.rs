@@ -23,8 +23,17 @@ const REDIS_PY_MARKERS: &str =
 /// The timeout allows for single tests that make tens of thousands of sequential durable writes.
 const TCL_OPTIONS: &str = "--host 127.0.0.1 --cluster-mode --singledb --ignore-encoding --ignore-digest --durable --no-latency --clients 1 --timeout 600";
 const TCL_TAGS: &str = "-needs:repl -needs:save -needs:pfdebug";
-/// Redis 7.2 reworded its ACL errors, so the suite's expectations are updated.
-const TCL_REPLACEMENTS: [(&str, &str); 3] = [
+const TCL_REPLACEMENTS: [(&str, &str); 5] = [
+    // Concurrent requests of two connections have no order, so these tests must await the first.
+    (
+        "r lpush srclist{t} element\n        set res [$watching_client read]",
+        "set res [$watching_client read]\n        r lpush srclist{t} element",
+    ),
+    (
+        "$rd1 brpoplpush blist{t} target1{t} 0\n        $rd2",
+        "$rd1 brpoplpush blist{t} target1{t} 0; wait_for_blocked_client\n        $rd2",
+    ),
+    // Redis 7.2 reworded its ACL errors.
     ("*NOPERM*keys*", "*NOPERM*key*"),
     ("*NOPERM*channels*", "*NOPERM*channel*"),
     ("assert_equal \"This user has no", "assert_match \"User * has no"),
