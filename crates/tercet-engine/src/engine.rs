@@ -12,6 +12,7 @@ use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
 use crate::fs::{FileSystem, PAGE_SIZE};
 use crate::log_writer::LogWriter;
+use crate::pacer::Pacer;
 use crate::read::WalIndex;
 use crate::record_file::RecordFiles;
 use crate::recovery::recover;
@@ -27,11 +28,12 @@ const TRANSFER_TO_BATCH_RATIO: usize = 8;
 /// A handle for reads and background steps, usable from any thread.
 pub struct Engine<F: FileSystem> {
     pub(crate) shared: Arc<Shared<F>>,
+    pub(crate) step_pacer: Pacer,
 }
 
 impl<F: FileSystem> Clone for Engine<F> {
     fn clone(&self) -> Self {
-        Self { shared: self.shared.clone() }
+        self.with_step_pacer(self.step_pacer.clone())
     }
 }
 
@@ -154,7 +156,16 @@ impl<F: FileSystem> Engine<F> {
     pub fn open(fs: F, config: EngineConfig, salt: u64) -> Result<(Self, LogWriter<F>)> {
         let shared = Arc::new(recover(Arc::new(fs), config, salt)?);
         shared.counters.live_bytes.set(shared.counters.run_bytes.get());
-        Ok((Self { shared: shared.clone() }, LogWriter::open(shared)?))
+        Ok((
+            Self { shared: shared.clone(), step_pacer: Pacer::default() },
+            LogWriter::open(shared)?,
+        ))
+    }
+
+    /// Returns a handle whose compaction and scrub steps pass their reads to `step_pacer`, which must
+    /// not cancel them.
+    pub fn with_step_pacer(&self, step_pacer: Pacer) -> Self {
+        Self { shared: self.shared.clone(), step_pacer }
     }
 
     /// The slot's durable state.

@@ -13,6 +13,16 @@ impl Pacer {
         Self(Some(Arc::new(pace)))
     }
 
+    /// Calls `delay` with the size of each disk read, and cancels nothing.
+    pub fn from_delay(delay: impl Fn(usize) + Send + Sync + 'static) -> Self {
+        Self::new(move |byte_count| {
+            if byte_count > 0 {
+                delay(byte_count);
+            }
+            ControlFlow::Continue(())
+        })
+    }
+
     pub fn pace_work(&self, byte_count: usize) -> Result<()> {
         match self.0.as_ref().is_some_and(|pace| pace(byte_count).is_break()) {
             true => Err(EngineError::Cancelled),

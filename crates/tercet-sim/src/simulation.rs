@@ -216,8 +216,10 @@ impl Simulation {
         let slot = self.context.choose(&self.slots);
         let node = self.storage_hosts[&host].get_node()?;
         let peer = self.storage_hosts[&(host % self.storage_hosts.len() + 1)].get_node()?;
-        let digests =
-            [node.compute_digest(slot, &mut drop)?, peer.compute_digest(slot, &mut drop)?];
+        let digests = [
+            node.compute_digest(slot, Default::default())?,
+            peer.compute_digest(slot, Default::default())?,
+        ];
         assert!(node.compare_digests(slot, digests)?, "the digests of slot {slot} differ");
         self.context.statistics.compared_digests += 1;
         Some(())

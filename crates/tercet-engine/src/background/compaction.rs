@@ -70,7 +70,7 @@ impl<F: FileSystem> Engine<F> {
         };
         let mut output = RunOutput { writer: RunWriter::create(shared)?, pace, size };
         let mut pool = CursorPool::default();
-        pool.is_rereading = true;
+        (pool.is_rereading, pool.pacer) = (true, self.step_pacer.clone());
         for task in &step.tasks {
             step_guard.start_task(sum_disk_bytes(&task.inputs));
             pool.max_readahead_bytes = shared.get_transfer_bytes();

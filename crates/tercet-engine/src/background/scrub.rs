@@ -25,6 +25,7 @@ impl<F: FileSystem> Engine<F> {
         *next_id = run.id + 1;
 
         let mut buffer = ReadBuffer::default();
+        buffer.pacer = self.step_pacer.clone();
         for section in run.get_sections() {
             let is_live = || {
                 shared
@@ -74,6 +75,7 @@ impl<F: FileSystem> Engine<F> {
     fn is_unflushed_wal_intact(&self, pace: &mut dyn FnMut(usize)) -> bool {
         let wal = &self.shared.wal;
         let mut reader = WalReader::new(wal, wal.replay_position.get());
+        reader.pacer = self.step_pacer.clone();
         let end_position = wal.durable_position.get();
         while let Ok(Some(batch)) = reader.read_batch(end_position) {
             pace((reader.position - batch.position) as usize);

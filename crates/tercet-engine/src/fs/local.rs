@@ -15,7 +15,6 @@ const SLOW_READ_DURATION: Duration = Duration::from_millis(50);
 
 thread_local! {
     static SLOW_READ_COUNT: Cell<u64> = const { Cell::new(0) };
-    static LAST_READ: Cell<Option<FinishedRead>> = const { Cell::new(None) };
 }
 
 /// How many of this thread's last direct reads were all slow.
@@ -23,17 +22,8 @@ pub fn count_slow_reads() -> u64 {
     SLOW_READ_COUNT.get()
 }
 
-#[derive(Clone, Copy)]
-pub struct FinishedRead {
-    pub byte_count: usize,
-    pub latency: Duration,
-    pub end_time: Instant,
-}
-
-/// Takes this thread's last direct read.
-pub fn take_last_read() -> Option<FinishedRead> {
-    LAST_READ.take()
-}
+/// Called with the size and the latency of each blocking direct read.
+type ReadObserver = Arc<dyn Fn(usize, Duration) + Send + Sync>;
 
 /// A directory on a file system that supports `O_DIRECT`.
 #[derive(Clone)]
@@ -42,6 +32,7 @@ pub struct LocalFileSystem {
     directory: Arc<fs::File>,
     release_queue: Option<Arc<ReleaseQueue>>,
     io_tracker: Arc<IoTracker>,
+    read_observer: ReadObserver,
 }
 
 impl LocalFileSystem {
@@ -73,11 +64,20 @@ impl LocalFileSystem {
             directory: Arc::new(directory),
             release_queue: None,
             io_tracker: Arc::default(),
+            read_observer: Arc::new(|_, _| {}),
         })
     }
 
     pub fn get_io_tracker(&self) -> Arc<IoTracker> {
         self.io_tracker.clone()
+    }
+
+    /// Applies to the files that are opened afterwards.
+    pub fn set_read_observer(
+        &mut self,
+        observer: impl Fn(usize, Duration) + Send + Sync + 'static,
+    ) {
+        self.read_observer = Arc::new(observer);
     }
 
     /// Removed files then keep their blocks until the caller releases them through the queue.
@@ -101,7 +101,8 @@ impl LocalFileSystem {
             TryLockError::WouldBlock => io::ErrorKind::NotFound.into(),
             TryLockError::Error(error) => error,
         })?;
-        Ok(LocalFile { direct, cached, io_tracker: self.get_io_tracker() })
+        let read_observer = self.read_observer.clone();
+        Ok(LocalFile { direct, cached, io_tracker: self.get_io_tracker(), read_observer })
     }
 }
 
@@ -195,6 +196,7 @@ pub struct LocalFile {
     pub(super) direct: fs::File,
     cached: fs::File,
     pub(super) io_tracker: Arc<IoTracker>,
+    read_observer: ReadObserver,
 }
 
 impl File for LocalFile {
@@ -208,11 +210,7 @@ impl File for LocalFile {
         let start_time = Instant::now();
         let result = self.direct.read_exact_at(buffer, offset);
         let latency = start_time.elapsed();
-        LAST_READ.set(Some(FinishedRead {
-            byte_count: buffer.len(),
-            latency,
-            end_time: start_time + latency,
-        }));
+        (self.read_observer)(buffer.len(), latency);
         let is_slow = latency >= SLOW_READ_DURATION;
         SLOW_READ_COUNT.set(if is_slow { count_slow_reads() + 1 } else { 0 });
         result

@@ -14,7 +14,7 @@ pub use aligned::AlignedBuffer;
 pub(crate) use atomic::write_checked_value;
 pub use atomic::{read_checked_file, write_checked_file};
 pub use io_tracker::IoTracker;
-pub use local::{FinishedRead, LocalFile, LocalFileSystem, count_slow_reads, take_last_read};
+pub use local::{LocalFile, LocalFileSystem, count_slow_reads};
 pub use read_queue::ReadQueue;
 pub use release_queue::ReleaseQueue;
 

@@ -8,6 +8,7 @@ use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
 use tercet_data::effect::{DigestBuilder, EffectClass, decode_effects};
+use tercet_engine::Pacer;
 use tercet_engine::fs::FileSystem;
 use tercet_log::message::{
     ReadClass, ReadItem, ReadOperation, ReadRequest, ReadSelection, ReadTarget,
@@ -46,8 +47,8 @@ impl<F: FileSystem> StorageNode<F> {
         });
     }
 
-    /// Returns `None` if the replica cannot serve the slot. `pace` is called with the bytes read.
-    pub fn compute_digest(&self, slot: Slot, pace: &mut dyn FnMut(usize)) -> Option<SlotDigest> {
+    /// Returns `None` if the replica cannot serve the slot.
+    pub fn compute_digest(&self, slot: Slot, pacer: Pacer) -> Option<SlotDigest> {
         let mut builder = DigestBuilder::new(0..=u64::MAX);
         let (mut buckets, mut snapshot_lsn) = (BTreeMap::<u8, u64>::new(), None);
         let target = ReadTarget { slot, owner_epoch: None, min_lsn: 0 };
@@ -57,7 +58,6 @@ impl<F: FileSystem> StorageNode<F> {
         let mut visit_item = |item| {
             match item {
                 ReadItem::Effects { effects, .. } => {
-                    pace(effects.len());
                     let result = builder.add_effects(&effects);
                     result
                         .inspect_err(
@@ -79,7 +79,7 @@ impl<F: FileSystem> StorageNode<F> {
         };
         let emit =
             &mut |item| visit_item(item).map_or(ControlFlow::Break(()), ControlFlow::Continue);
-        self.engine.create_scanner(Default::default()).scan(scan, emit).ok()?;
+        self.engine.create_scanner(pacer).scan(scan, emit).ok()?;
         Some(SlotDigest { lsn: snapshot_lsn?, buckets })
     }
 
@@ -175,7 +175,8 @@ mod tests {
         let newer = create_node(&[("cold", "1"), ("hot", "1"), ("hot", "2")]);
         for (cold_value, expected) in [("1", true), ("wrong", false)] {
             let older = create_node(&[("cold", cold_value), ("hot", "1")]);
-            let digests = [&newer, &older].map(|node| node.compute_digest(0, &mut drop).unwrap());
+            let digests =
+                [&newer, &older].map(|node| node.compute_digest(0, Pacer::default()).unwrap());
             assert_eq!(newer.compare_digests(0, digests.clone()), Some(expected));
             assert_eq!(older.compare_digests(0, digests), None);
         }
@@ -187,7 +188,7 @@ mod tests {
             [(["b", "b"], true), (["b", "a"], false), (["b", "c"], false)]
         {
             let compute_digest =
-                |value| create_node(&[("key", value)]).compute_digest(0, &mut drop).unwrap();
+                |value| create_node(&[("key", value)]).compute_digest(0, Pacer::default()).unwrap();
             let node = create_node(&[("key", "a")]);
             let peers = (compute_digest(peer_values[0]), Some(compute_digest(peer_values[1])));
             assert_eq!(node.resolve_difference(0, &compute_digest("a"), peers), expected);

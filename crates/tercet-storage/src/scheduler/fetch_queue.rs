@@ -22,7 +22,8 @@ const MEASUREMENT_LIFETIME: Duration = Duration::from_millis(250);
 
 /// Reads of type `T` that wait for the disk.
 pub struct FetchQueue<T> {
-    waiting: VecDeque<T>,
+    /// With their sizes.
+    waiting: VecDeque<(T, usize)>,
     in_flight_count: usize,
     max_in_flight_count: usize,
     min_latency: Duration,
@@ -54,19 +55,21 @@ impl<T> Default for FetchQueue<T> {
 }
 
 impl<T> FetchQueue<T> {
-    pub fn push_read(&mut self, read: T) {
-        self.waiting.push_back(read);
+    pub fn push_read(&mut self, read: T, byte_count: usize) {
+        self.waiting.push_back((read, byte_count));
     }
 
     /// Returns the next read to start. Call it until it returns `None`, after every change and
     /// after [`Self::get_retry_delay`].
     pub fn poll_read(&mut self, scheduler: &mut DiskScheduler, now: Time) -> Option<T> {
         self.retry_delay = None;
-        if self.in_flight_count < self.max_in_flight_count && !self.waiting.is_empty() {
-            self.retry_delay = scheduler.poll_fetch_read(now);
+        if self.in_flight_count < self.max_in_flight_count
+            && let Some(&(_, byte_count)) = self.waiting.front()
+        {
+            self.retry_delay = scheduler.poll_fetch_read(byte_count, now);
             if self.retry_delay.is_none() {
                 self.in_flight_count += 1;
-                return self.waiting.pop_front();
+                return self.waiting.pop_front().map(|(read, _)| read);
             }
         }
         let elapsed = now.duration_since(self.backlog_time);
@@ -80,10 +83,14 @@ impl<T> FetchQueue<T> {
             self.backlog_time = now;
         }
         self.has_backlog = !self.waiting.is_empty();
+        if self.has_backlog {
+            let delay = self.retry_delay.unwrap_or_default();
+            scheduler.read_limit.record_fetch_backlog(now + delay);
+        }
         None
     }
 
-    /// Set if the last `poll_read` returned `None` because of the disk's limit on operations.
+    /// Set if the last `poll_read` returned `None` because of one of the disk's limits.
     pub fn get_retry_delay(&self) -> Option<Duration> {
         self.retry_delay
     }
@@ -92,7 +99,7 @@ impl<T> FetchQueue<T> {
     pub fn poll_refusal(&mut self) -> Option<T> {
         let rate = self.measured_rates[0].max(self.measured_rates[1]);
         let is_overloaded = self.waiting.len() as f64 > rate * MAX_EXPECTED_WAIT.as_secs_f64();
-        if is_overloaded { self.waiting.pop_back() } else { None }
+        self.waiting.pop_back_if(|_| is_overloaded).map(|(read, _)| read)
     }
 
     /// Releases the turn of a read from `poll_read` that was not started.

@@ -3,12 +3,13 @@
 //!
 //! WAL writes and fetches are the *foreground*, and never wait for a bulk transfer to be scheduled.
 //! Bulk transfers share the *spare rate*, at which the foreground's latency stays near normal. It
-//! goes to the highest class that has work, and each flow has a floor so that it finishes.
+//! goes to the highest priority that has work, and each flow has a floor so that it finishes.
 //!
 //! On a volume with a limit on operations, all three also share one rate below that limit. WAL writes
-//! then form larger batches, and fetches get the operations that are left. On one whose reads stall,
-//! loading stays at half of the rate that stalled them, even below its floors.
+//! then form larger batches, and fetches get the operations that are left. Each read must also pass the
+//! [`ReadLimit`], which can hold a flow below its floor.
 
+mod allowed_rate;
 mod fetch_queue;
 mod operation_limit;
 mod read_limit;
@@ -56,10 +57,15 @@ const FETCH_LEAD: Duration = Duration::from_millis(6);
 /// A WAL write waits no longer than this, whatever else uses the disk.
 const MAX_WAL_WAIT: Duration = Duration::from_millis(3);
 
-/// Bulk transfers that share their limits.
+/// Bulk transfers that share their limits. Those of the class `Demand` have no floor or limit, and
+/// wait only for a known limit on reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flow {
-    /// Reads for another node. `Demand` never waits.
+    /// Hot keys and large keys for a compute node.
+    Keys(ReadClass),
+    /// Whole slots for a compute node or a backup.
+    Scan(ReadClass),
+    /// Log records for another node, and snapshots for a peer.
     Read(ReadClass),
     /// What this node copies from its peers.
     CatchUp,
@@ -71,16 +77,40 @@ pub enum Flow {
 }
 
 impl Flow {
-    pub const COUNT: usize = 8;
+    pub const COUNT: usize = 16;
+    const PRIORITY_COUNT: usize = 8;
 
-    /// The index is less than [`Self::COUNT`].
-    pub fn get_index_and_class(self) -> (usize, ReadClass) {
+    /// The result is less than [`Self::COUNT`].
+    pub fn get_index(self) -> usize {
         match self {
-            Self::Read(class) => (class as usize, class),
-            Self::CatchUp => (4, ReadClass::Planned),
-            Self::Compaction => (5, ReadClass::Maintenance),
-            Self::LaggingCompaction => (6, ReadClass::Planned),
-            Self::Scrub => (7, ReadClass::Maintenance),
+            Self::Keys(class) => class as usize,
+            Self::Scan(class) => 4 + class as usize,
+            Self::Read(class) => 8 + class as usize,
+            Self::CatchUp => 12,
+            Self::Compaction => 13,
+            Self::LaggingCompaction => 14,
+            Self::Scrub => 15,
+        }
+    }
+
+    fn get_class(self) -> ReadClass {
+        match self {
+            Self::Keys(class) | Self::Scan(class) | Self::Read(class) => class,
+            Self::CatchUp | Self::LaggingCompaction => ReadClass::Planned,
+            Self::Compaction | Self::Scrub => ReadClass::Maintenance,
+        }
+    }
+
+    /// Lower values come first. 0 is for fetches.
+    fn get_priority(self) -> usize {
+        match (self, self.get_class()) {
+            (_, ReadClass::Demand) => 1,
+            (Self::Keys(_) | Self::Read(_), ReadClass::Recovery) => 2,
+            (Self::Keys(_), ReadClass::Planned) => 3,
+            (Self::Keys(_), ReadClass::Maintenance) => 4,
+            (_, ReadClass::Recovery) => 5,
+            (_, ReadClass::Planned) => 6,
+            (_, ReadClass::Maintenance) => 7,
         }
     }
 }
@@ -120,12 +150,12 @@ pub struct DiskScheduler {
     spare_clock: RateClock,
     operation_limit: OperationLimit,
     operation_clock: RateClock,
-    pub read_limit: ReadLimit,
+    read_limit: ReadLimit,
     overload_end_time: Time,
     /// By flow, the clocks of its floor and of its limit.
     flow_clocks: [[RateClock; 2]; Flow::COUNT],
-    /// By class, until when it counts as having work.
-    active_deadlines: [Time; 4],
+    /// By priority, until when it counts as having work.
+    active_deadlines: [Time; Flow::PRIORITY_COUNT],
 }
 
 impl DiskScheduler {
@@ -137,7 +167,7 @@ impl DiskScheduler {
             spare_clock: RateClock::default(),
             operation_limit: OperationLimit::new(),
             operation_clock: RateClock::default(),
-            read_limit: ReadLimit::default(),
+            read_limit: ReadLimit::new(now),
             overload_end_time: Time(0),
             flow_clocks: Default::default(),
             active_deadlines: Default::default(),
@@ -146,13 +176,13 @@ impl DiskScheduler {
 
     pub fn set_append_rate(&mut self, bytes_per_second: f64) {
         self.append_rate = bytes_per_second;
+        self.read_limit.set_required_byte_rate(bytes_per_second * COMPACTION_RATE_FACTOR);
     }
 
     pub fn record_latency(&mut self, kind: Foreground, latency: Duration, now: Time) {
         self.spare_rate.record_latency(kind, latency, now);
         // Counted at completion, because the number of reads in flight varies between stalls.
         if let Foreground::Fetch = kind {
-            self.read_limit.record_read(0, latency, now);
             return self.operation_limit.record_operations(1);
         }
         self.operation_limit.record_operations(OPERATIONS_PER_WAL_WRITE);
@@ -161,6 +191,11 @@ impl DiskScheduler {
             // The reads that queued during the stall would empty the bucket again.
             self.operation_clock.0 = now + latency.min(MAX_DEBT);
         }
+    }
+
+    /// Call it at the end of each read, of a fetch or of any flow.
+    pub fn record_read(&mut self, byte_count: usize, latency: Duration, now: Time) {
+        self.read_limit.record_read(byte_count, latency, now);
     }
 
     pub fn record_refusal(&mut self, now: Time) {
@@ -183,13 +218,28 @@ impl DiskScheduler {
     }
 
     /// Admits one read of a fetch, or else returns the time after which to call again.
-    pub fn poll_fetch_read(&mut self, now: Time) -> Option<Duration> {
-        let wait = self.operation_clock.get_wait(now + FETCH_LEAD);
+    fn poll_fetch_read(&mut self, byte_count: usize, now: Time) -> Option<Duration> {
+        // A limit on all operations covers the reads, and a second margin would only refuse more.
+        let is_paced = self.is_overloaded(now) && self.operation_limit.get_rate(now).is_none();
+        let wait = self.read_limit.get_fetch_wait(is_paced, now);
+        let wait = wait.max(self.operation_clock.get_wait(now + FETCH_LEAD));
         if !wait.is_zero() {
             return Some(wait);
         }
         self.charge_operations(1, now);
+        self.read_limit.start_fetch_read(byte_count, now);
         None
+    }
+
+    /// Admits one read of `flow`, or else returns the time after which to call again.
+    pub fn poll_read(&mut self, flow: Flow, byte_count: usize, now: Time) -> Option<Duration> {
+        let floor = match flow {
+            Flow::Read(_) => self.append_rate * COPY_RATE_FACTOR,
+            Flow::Compaction => self.append_rate * COMPACTION_RATE_FACTOR,
+            Flow::LaggingCompaction => f64::INFINITY,
+            _ => 0.0,
+        };
+        self.read_limit.poll_read(flow, byte_count, floor, self.is_overloaded(now), now)
     }
 
     /// The floor and the limit of `flow`, in bytes per second.
@@ -200,11 +250,13 @@ impl DiskScheduler {
         let background_rate =
             (self.limits.background / divisor).max(self.append_rate * COMPACTION_RATE_FACTOR);
         let (floor, limit) = match flow {
-            Flow::Read(ReadClass::Demand) => (f64::INFINITY, f64::INFINITY),
-            Flow::Read(ReadClass::Recovery) => (copy_rate.max(RECOVERY_FLOOR), f64::INFINITY),
-            Flow::Read(ReadClass::Planned) => (copy_rate, f64::INFINITY),
-            // A continuous backup must read the log as fast as it grows.
-            Flow::Read(ReadClass::Maintenance) => (copy_rate / 2.0, f64::INFINITY),
+            Flow::Keys(class) | Flow::Scan(class) | Flow::Read(class) => match class {
+                ReadClass::Demand => (f64::INFINITY, f64::INFINITY),
+                ReadClass::Recovery => (copy_rate.max(RECOVERY_FLOOR), f64::INFINITY),
+                ReadClass::Planned => (copy_rate, f64::INFINITY),
+                // A continuous backup must read the log as fast as it grows.
+                ReadClass::Maintenance => (copy_rate / 2.0, f64::INFINITY),
+            },
             Flow::CatchUp => (copy_rate, self.limits.catch_up),
             Flow::Compaction => (compaction_rate, background_rate),
             Flow::LaggingCompaction => (f64::INFINITY, 2.0 * background_rate),
@@ -215,9 +267,9 @@ impl DiskScheduler {
 
     /// Admits a transfer, or else returns the time after which to call again.
     pub fn poll_transfer(&mut self, flow: Flow, byte_count: usize, now: Time) -> Option<Duration> {
-        let ((index, class), (mut floor, limit)) =
-            (flow.get_index_and_class(), self.get_rates(flow));
-        if flow == Flow::Read(ReadClass::Recovery) && self.is_overloaded(now) {
+        let (index, priority) = (flow.get_index(), flow.get_priority());
+        let (mut floor, limit) = self.get_rates(flow);
+        if flow.get_class() == ReadClass::Recovery && self.is_overloaded(now) {
             floor = floor.max(OVERLOAD_RECOVERY_FLOOR);
         }
         let spare_rate = self.spare_rate.poll_rate(now);
@@ -225,9 +277,9 @@ impl DiskScheduler {
         let limit_wait = limit_clock.get_wait(now);
         // A flow with a limit of its own leaves the rest to lower classes.
         if byte_count >= MIN_BULK_BYTES && limit.is_infinite() {
-            self.active_deadlines[class as usize] = now + 2 * MAX_WAIT;
+            self.active_deadlines[priority] = now + 2 * MAX_WAIT;
         }
-        let higher_deadlines = self.active_deadlines[..class as usize].iter();
+        let higher_deadlines = self.active_deadlines[..priority].iter();
         let spare_wait = (higher_deadlines.map(|deadline| deadline.duration_since(now)))
             .fold(self.spare_clock.get_wait(now), Duration::max)
             .max(self.operation_clock.get_wait(now));
@@ -250,5 +302,7 @@ impl DiskScheduler {
     }
 }
 
+#[cfg(test)]
+mod read_tests;
 #[cfg(test)]
 mod tests;

@@ -1,111 +1,174 @@
-//! Detects a volume's limit on reads, and derives a rate for loading that leaves room for fetches.
+//! Keeps all reads below a volume's limits, and divides them by strict priority
+//! (`journal/read-priorities.md`).
 //!
-//! At its limit a volume queues every read, whatever its class, so a fetch waits behind loading for
-//! longer than a client does. The limit can be below the floors of loading, and need not affect WAL
-//! writes, so neither the spare rate nor the operation limit finds it (`journal/hot-successors.md`).
+//! These limits need not affect WAL writes, and can be below the floors of the flows, so neither the
+//! spare rate nor the operation limit finds them.
 
 use std::time::Duration;
 
 use tercet_log::Time;
+use tercet_log::message::ReadClass;
 
-use super::RateClock;
+use super::allowed_rate::{AllowedRate, WINDOW};
+use super::{Flow, MAX_WAIT, MEGABYTE, RateClock};
 
-/// A smaller read costs as much as one of this size. Cloud volumes have about this ratio between
-/// their limits on bytes and on operations.
-const MIN_READ_COST: usize = 40 << 10;
+const INITIAL_READ_RATE: f64 = 100.0;
+const INITIAL_BYTE_RATE: f64 = 4.0 * MEGABYTE;
+/// A stall counts against the byte rate if reads are larger than this on average. Cloud volumes have
+/// about this ratio between their limits.
+const MIN_LARGE_READ_BYTES: f64 = 40e3;
+/// Factors for each window. A volume that refills its allowance every 100 ms stalls for about 35 ms
+/// when a rate with `GROWTH` passes its limit.
+const GROWTH: f64 = 1.1;
+const GROWTH_FOR_RECOVERY: f64 = 1.2;
+const GROWTH_WITHOUT_FETCHES: f64 = 1.5;
+const FETCH_IDLE_DURATION: Duration = Duration::from_secs(2);
+const DEMAND_DURATION: Duration = Duration::from_millis(300);
+/// A read is a stall if it takes this long, and `STALL_FACTOR` times as long as the fastest.
 const MIN_STALL: Duration = Duration::from_millis(15);
-/// The disk is saturated once stalls have followed each other for this long, with no gap above
-/// `MAX_STALL_GAP`.
-const SATURATION_DURATION: Duration = Duration::from_millis(200);
-const MAX_STALL_GAP: Duration = Duration::from_millis(50);
-/// Of the limit. The rest is for fetches, compaction and bursts.
-const LOADING_SHARE: f64 = 0.5;
-/// For how long the rate holds, by the number of times that the same limit was found before. The
-/// first time may have been a passing fault.
-const HOLD_DURATIONS: [Duration; 3] =
-    [Duration::from_secs(5), Duration::from_mins(2), Duration::from_mins(10)];
-/// Two limits are the same if they differ by less than this factor.
-const MAX_LIMIT_RATIO: f64 = 2.0;
-/// For up to this long after the rate is set, loading pauses until the queued reads have ended.
-const MAX_DRAIN_DURATION: Duration = Duration::from_secs(2);
-/// If the disk stays saturated for this long although loading has slowed, the rate is suspended.
-const FUTILE_DURATION: Duration = Duration::from_millis(1500);
-const SUSPENSION_DURATION: Duration = Duration::from_secs(30);
+const STALL_FACTOR: u32 = 4;
+/// How much further than all other reads fetches may run ahead of the rates.
+const FETCH_LEAD: Duration = Duration::from_millis(10);
+/// A thread that was told to wait polls again within this much more time.
+const POLL_DELAY: Duration = Duration::from_millis(2);
+/// The share of the reads that each flow gets whatever its priority.
+const MIN_SHARE: f64 = 0.01;
+/// While fetches are refused, only scans can end the overload: one read has up to a thousand keys.
+const OVERLOAD_SCAN_SHARE: f64 = 1.0 / 6.0;
 
-/// Stalls that follow each other.
-#[derive(Clone, Copy)]
-struct Episode {
-    /// The end of the first stall, and the total cost by then.
-    start: (Time, u64),
-    end_time: Time,
-}
-
-#[derive(Clone, Copy)]
-struct Estimate {
-    /// Cost per second.
-    limit: f64,
-    repetition_count: usize,
-}
-
-#[derive(Default)]
-pub struct ReadLimit {
-    total_cost: u64,
-    episode: Option<Episode>,
-    estimate: Option<Estimate>,
-    /// Of the rate of loading, which is not set after this time.
-    hold_end_time: Time,
-    drain_end_time: Time,
-    suspension_end_time: Time,
-    clock: RateClock,
+pub(super) struct ReadLimit {
+    /// Of reads and of bytes.
+    rates: [AllowedRate; 2],
+    min_latency: Duration,
+    /// By priority, until when a read waits for the rates.
+    waiting_deadlines: [Time; Flow::PRIORITY_COUNT],
+    /// By flow, the clock of the reads that need not wait.
+    floor_clocks: [RateClock; Flow::COUNT],
+    /// Until these times, reads count as delayed, a recovery as delayed, and fetches as active.
+    demand_deadline: Time,
+    recovery_deadline: Time,
+    fetch_deadline: Time,
 }
 
 impl ReadLimit {
+    pub fn new(now: Time) -> Self {
+        Self {
+            rates: [INITIAL_READ_RATE, INITIAL_BYTE_RATE].map(|rate| AllowedRate::new(rate, now)),
+            min_latency: Duration::from_secs(1),
+            waiting_deadlines: Default::default(),
+            floor_clocks: Default::default(),
+            demand_deadline: Time(0),
+            recovery_deadline: Time(0),
+            fetch_deadline: Time(0),
+        }
+    }
+
+    /// Spares compaction a slow start.
+    pub fn set_required_byte_rate(&mut self, rate: f64) {
+        self.rates[1].required_rate = rate;
+    }
+
+    fn finish_windows(&mut self, now: Time) {
+        let growth = if now >= self.fetch_deadline {
+            GROWTH_WITHOUT_FETCHES
+        } else if now < self.recovery_deadline {
+            GROWTH_FOR_RECOVERY
+        } else {
+            GROWTH
+        };
+        self.rates.iter_mut().for_each(|rate| rate.finish_windows(growth, now));
+    }
+
+    /// Returns the wait of a read that may run `lead` ahead of the rates for which `is_binding` holds.
+    fn poll_wait(
+        &mut self,
+        lead: Duration,
+        is_binding: impl Fn(&AllowedRate) -> bool,
+        now: Time,
+    ) -> Duration {
+        self.finish_windows(now);
+        if self.rates.iter().any(|rate| !rate.get_wait(now + lead).is_zero()) {
+            self.demand_deadline = now + DEMAND_DURATION;
+        }
+        let rates = self.rates.iter_mut().filter(|rate| is_binding(rate));
+        let waits = rates.map(|rate| (rate.get_wait(now + lead), rate));
+        let longest = waits.filter(|(wait, _)| !wait.is_zero()).max_by_key(|(wait, _)| *wait);
+        longest.map_or(Duration::ZERO, |(wait, rate)| {
+            rate.record_exhaustion(now);
+            wait
+        })
+    }
+
+    fn charge_read(&mut self, byte_count: usize, now: Time) {
+        self.rates[0].charge_units(1, now);
+        self.rates[1].charge_units(byte_count, now);
+    }
+
+    /// A fetch waits only while others are refused anyway, since a mistaken limit would cause that.
+    pub fn get_fetch_wait(&mut self, is_overloaded: bool, now: Time) -> Duration {
+        self.fetch_deadline = now + FETCH_IDLE_DURATION;
+        let is_binding =
+            |rate: &AllowedRate| rate.has_limit(now) || rate.has_decreased_recently(now);
+        if is_overloaded { self.poll_wait(FETCH_LEAD, is_binding, now) } else { Duration::ZERO }
+    }
+
+    pub fn start_fetch_read(&mut self, byte_count: usize, now: Time) {
+        self.finish_windows(now);
+        self.charge_read(byte_count, now);
+    }
+
+    pub fn record_fetch_backlog(&mut self, now: Time) {
+        self.waiting_deadlines[0] = now + POLL_DELAY;
+    }
+
+    /// Admits a read, or else returns the time after which to call again. `floor` is the bytes per
+    /// second that `flow` needs to keep up with the appends.
+    pub fn poll_read(
+        &mut self,
+        flow: Flow,
+        byte_count: usize,
+        floor: f64,
+        is_overloaded: bool,
+        now: Time,
+    ) -> Option<Duration> {
+        let (index, priority) = (flow.get_index(), flow.get_priority());
+        let higher_deadlines = self.waiting_deadlines[..priority].iter();
+        let mut wait = higher_deadlines.max().map_or(Duration::ZERO, |end| end.duration_since(now));
+        if wait.is_zero() {
+            // A command does not wait for a slow start.
+            let is_demanded = flow.get_class() == ReadClass::Demand;
+            wait = self.poll_wait(Duration::ZERO, |rate| !is_demanded || rate.has_limit(now), now);
+            if !wait.is_zero() && flow.get_class() == ReadClass::Recovery {
+                self.recovery_deadline = now + WINDOW;
+            }
+        }
+        let floor_wait = self.floor_clocks[index].get_wait(now);
+        if !wait.is_zero() && !floor_wait.is_zero() {
+            let wait = wait.min(floor_wait).min(MAX_WAIT);
+            self.waiting_deadlines[priority] = now + wait + POLL_DELAY;
+            return Some(wait);
+        }
+        let is_relief = is_overloaded && flow == Flow::Scan(ReadClass::Recovery);
+        let share = if is_relief { OVERLOAD_SCAN_SHARE } else { MIN_SHARE };
+        let read_rate = (share * self.rates[0].get_rate()).max(floor / byte_count as f64);
+        // Reads at the flow's priority count toward its floor too.
+        self.floor_clocks[index].0 = self.floor_clocks[index].0.min(now + MAX_WAIT);
+        self.floor_clocks[index].charge_units(1, read_rate, now);
+        self.waiting_deadlines[priority] = now;
+        self.charge_read(byte_count, now);
+        None
+    }
+
     /// Call it at the end of each read, of any class.
     pub fn record_read(&mut self, byte_count: usize, latency: Duration, now: Time) {
-        self.total_cost += byte_count.max(MIN_READ_COST) as u64;
-        if latency < MIN_STALL || now < self.suspension_end_time {
-            return;
+        self.finish_windows(now);
+        self.rates[0].record_completion(1);
+        self.rates[1].record_completion(byte_count);
+        self.min_latency = self.min_latency.min(latency);
+        if latency >= MIN_STALL.max(self.min_latency * STALL_FACTOR) {
+            let [reads, bytes] = self.rates.each_ref().map(|rate| rate.measure_used_rate(now));
+            let rate = &mut self.rates[usize::from(bytes > reads * MIN_LARGE_READ_BYTES)];
+            rate.handle_stall(latency, now < self.demand_deadline, now);
         }
-        if now < self.drain_end_time {
-            self.clock = RateClock(now + SATURATION_DURATION);
-            return;
-        }
-        let episode = self.episode.filter(|old| now <= old.end_time + latency + MAX_STALL_GAP);
-        let (start_time, start_cost) = episode.map_or((now, self.total_cost), |old| old.start);
-        self.episode = Some(Episode { start: (start_time, start_cost), end_time: now });
-        let duration = now.duration_since(start_time);
-        if now >= self.hold_end_time && duration >= SATURATION_DURATION {
-            self.set_estimate((self.total_cost - start_cost) as f64 / duration.as_secs_f64(), now);
-        } else if duration >= FUTILE_DURATION {
-            // The disk is slow, or fetches saturate it. Only loading ends the latter.
-            (self.hold_end_time, self.suspension_end_time) = (now, now + SUSPENSION_DURATION);
-            (self.estimate, self.episode) = (None, None);
-        }
-    }
-
-    fn set_estimate(&mut self, limit: f64, now: Time) {
-        let is_same = |old: &Estimate| (old.limit / limit).max(limit / old.limit) < MAX_LIMIT_RATIO;
-        let (limit, repetition_count) = match self.estimate.filter(is_same) {
-            Some(old) => {
-                (limit.min(old.limit), (old.repetition_count + 1).min(HOLD_DURATIONS.len() - 1))
-            }
-            None => (limit, 0),
-        };
-        tracing::debug!(limit, repetition_count, "the disk limits its reads");
-        self.estimate = Some(Estimate { limit, repetition_count });
-        self.hold_end_time = now + HOLD_DURATIONS[repetition_count];
-        (self.drain_end_time, self.episode) = (now + MAX_DRAIN_DURATION, None);
-        self.clock = RateClock(now + SATURATION_DURATION);
-    }
-
-    /// Admits a read for loading, or else returns the time after which to call again.
-    pub fn poll_loading_read(&mut self, byte_count: usize, now: Time) -> Option<Duration> {
-        let Estimate { limit, .. } = self.estimate.filter(|_| now < self.hold_end_time)?;
-        let wait = self.clock.get_wait(now);
-        if !wait.is_zero() {
-            return Some(wait.min(super::MAX_WAIT));
-        }
-        self.clock.charge_units(byte_count.max(MIN_READ_COST), limit * LOADING_SHARE, now);
-        None
     }
 }

@@ -62,7 +62,7 @@ impl DiskModel {
     }
 }
 
-fn create_scheduler() -> DiskScheduler {
+pub(super) fn create_scheduler() -> DiskScheduler {
     DiskScheduler::new(RateLimits { background: 200e6, catch_up: 50e6, scrub: 20e6 }, Time(0))
 }
 
@@ -146,61 +146,6 @@ fn flows_keep_to_their_limits() {
     }
 }
 
-/// Loads with six threads for 60 s, beside ten fetches a second. Returns the loading reads per
-/// second, and the percentage of the fetches that took over 50 ms.
-fn load_beside_fetches(mut disk: DiskModel, read_bytes: usize, is_limited: bool) -> (f64, f64) {
-    let (mut limit, mut random) = (ReadLimit::default(), ChaCha8Rng::seed_from_u64(1));
-    // The time at which each thread wakes up, and the start of its read.
-    let mut threads = [(Time(0), None); 6];
-    let (mut read_count, mut fetch_latencies) = (0, Vec::new());
-    for now in iterate_ticks(60).step_by(10) {
-        for (wake_time, start_time) in threads.iter_mut().filter(|thread| now >= thread.0) {
-            if let Some(start_time) = start_time.take() {
-                limit.record_read(read_bytes, now.duration_since(start_time), now);
-            }
-            if let Some(wait) = limit.poll_loading_read(read_bytes, now).filter(|_| is_limited) {
-                *wake_time = now + wait;
-                continue;
-            }
-            (*wake_time, *start_time) = (disk.submit_request(read_bytes, now), Some(now));
-            read_count += 1;
-        }
-        if random.random_bool(10.0 * 10.0 * TICK.as_secs_f64()) {
-            fetch_latencies.push(disk.submit_request(4096, now).duration_since(now));
-        }
-    }
-    let late_count = fetch_latencies.iter().filter(|latency| latency.as_millis() > 50).count();
-    (f64::from(read_count) / 60.0, 100.0 * late_count as f64 / fetch_latencies.len() as f64)
-}
-
-#[test]
-fn loading_stays_below_a_limit_on_reads() {
-    let refill_period = Some(Duration::from_millis(100));
-    for operations_per_second in [150.0, 3000.0] {
-        let disk = DiskModel { operations_per_second, refill_period, latency: TICK, ..FAST_DISK };
-        for read_bytes in [4096, TRANSFER_BYTES] {
-            let (_, unlimited_percent) = load_beside_fetches(disk, read_bytes, false);
-            let (rate, late_percent) = load_beside_fetches(disk, read_bytes, true);
-            println!("{rate:.0} reads/s, {late_percent:.1}% late, not {unlimited_percent:.1}%");
-            assert!(unlimited_percent > 20.0 && late_percent < 2.0, "{late_percent}% are late");
-            assert!(
-                rate > 0.4 * operations_per_second,
-                "{rate} of {operations_per_second} reads/s"
-            );
-        }
-    }
-}
-
-#[test]
-fn slow_reads_with_another_cause_barely_limit_loading() {
-    for latency_ms in [20, 200] {
-        let disk = DiskModel { latency: Duration::from_millis(latency_ms), ..FAST_DISK };
-        let [unlimited_rate, rate] =
-            [false, true].map(|is_limited| load_beside_fetches(disk, TRANSFER_BYTES, is_limited).0);
-        assert!(rate > 0.8 * unlimited_rate, "{rate} of {unlimited_rate} reads/s");
-    }
-}
-
 #[derive(Debug, Default)]
 struct FetchResults {
     served_count: u32,
@@ -221,7 +166,7 @@ fn run_fetches(mut disk: DiskModel, rate: f64, stall: Duration) -> FetchResults 
         }
         while offered_count < rate * now.0 as f64 / 1e9 {
             offered_count += 1.0;
-            queue.push_read(now);
+            queue.push_read(now, 4096);
         }
         while let Some((arrival, start, _)) = in_flight.pop_front_if(|(_, _, end)| *end <= now) {
             queue.handle_completion(now.duration_since(start));
@@ -307,11 +252,12 @@ fn run_mixed_load(
         }
         while offered_count < fetch_rate * now.0 as f64 / 1e9 {
             offered_count += 1.0;
-            queue.push_read(());
+            queue.push_read((), 4096);
         }
         while let Some((start, _)) = in_flight.pop_front_if(|(_, end)| *end <= now) {
             queue.handle_completion(now.duration_since(start));
             scheduler.record_latency(Foreground::Fetch, now.duration_since(start), now);
+            scheduler.record_read(4096, now.duration_since(start), now);
             results.fetch_rate += increment;
         }
         while queue.poll_read(&mut scheduler, now).is_some() {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tercet_cluster::STORAGE_REPORT_INTERVAL;
 use tercet_engine::fs::{LocalFileSystem, PAGE_SIZE, ReleaseQueue};
-use tercet_engine::{Engine, Result};
+use tercet_engine::{Engine, Pacer, Result};
 
 use super::disk::Disk;
 use super::{Server, read_clock, scrub};
@@ -60,12 +60,15 @@ impl BackgroundState {
 
 pub(super) fn spawn_threads(server: &Arc<Server>) -> io::Result<()> {
     let compaction_thread = spawn_task(server, "compaction", IDLE_POLL_INTERVAL, |server| {
-        let engine = server.node.engine();
-        engine.run_compaction_step(&mut |byte_count| {
-            let is_lagging = engine.is_compaction_lagging();
-            let flow = if is_lagging { Flow::LaggingCompaction } else { Flow::Compaction };
-            server.disk.pace_transfer(flow, byte_count);
-        })
+        let (engine, disk) = (server.node.engine().clone(), server.disk.clone());
+        let get_flow = move || match engine.is_compaction_lagging() {
+            true => Flow::LaggingCompaction,
+            false => Flow::Compaction,
+        };
+        let pace = &mut |byte_count| server.disk.pace_transfer(get_flow(), byte_count);
+        let get_flow = get_flow.clone();
+        let pace_read = move |byte_count| disk.pace_read_while(get_flow(), byte_count, || true);
+        server.node.engine().with_step_pacer(Pacer::from_delay(pace_read)).run_compaction_step(pace)
     })?;
     let index_thread = spawn_task(server, "index", IDLE_POLL_INTERVAL, |server| {
         Ok(server.node.engine().run_index_step())

@@ -6,8 +6,8 @@ use std::thread;
 use std::time::Duration;
 
 use parking_lot::{FairMutex, Mutex, MutexGuard};
-use tercet_engine::fs::{IoTracker, take_last_read};
-use tercet_log::message::ReadClass;
+use tercet_engine::Pacer;
+use tercet_engine::fs::IoTracker;
 
 use super::read_clock;
 use crate::StorageConfig;
@@ -15,7 +15,6 @@ use crate::scheduler::{DiskScheduler, Flow, RateLimits};
 
 /// How often a thread that awaits its turn checks whether it should still wait.
 const TURN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_READ_AGE: Duration = Duration::from_millis(20);
 const IO_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Checks are counted instead of time, so that a pause of the process does not count.
 const BLOCKED_IO_CHECK_COUNT: u32 = 40;
@@ -24,8 +23,8 @@ pub(super) struct Disk {
     scheduler: Mutex<DiskScheduler>,
     /// By flow. Only the first waiting thread polls the scheduler, so the others stay asleep.
     turns: [FairMutex<()>; Flow::COUNT],
-    /// The same by class, for the limit on reads. Other reads of that class do not wait for it.
-    loading_turns: [FairMutex<()>; 4],
+    /// The same for the limits on reads.
+    read_turns: [FairMutex<()>; Flow::COUNT],
     /// The consecutive checks that found the same operation in flight.
     failed_check_count: AtomicU32,
 }
@@ -40,7 +39,7 @@ impl Disk {
         Self {
             scheduler: Mutex::new(DiskScheduler::new(limits, read_clock())),
             turns: Default::default(),
-            loading_turns: Default::default(),
+            read_turns: Default::default(),
             failed_check_count: AtomicU32::new(0),
         }
     }
@@ -76,35 +75,28 @@ impl Disk {
         byte_count: usize,
         should_wait: impl FnMut() -> bool,
     ) {
-        self.record_last_read();
         // Bulk work has normal priority, because it takes locks that fetches need. Yielding between
         // transfers keeps it from holding a core for a whole time slice.
         thread::yield_now();
         let poll_transfer = || self.lock_scheduler().poll_transfer(flow, byte_count, read_clock());
-        wait_in_turn(&self.turns[flow.get_index_and_class().0], poll_transfer, should_wait);
+        wait_in_turn(&self.turns[flow.get_index()], poll_transfer, should_wait);
     }
 
-    /// Blocks until a read for loading fits below the disk's limit on reads, if it has shown one.
-    pub fn pace_loading_while(
+    /// Blocks until a read fits below the disk's limits on reads, or `should_wait` returns false.
+    pub fn pace_read_while(
         &self,
-        class: ReadClass,
+        flow: Flow,
         byte_count: usize,
         should_wait: impl FnMut() -> bool,
     ) {
-        let poll_read =
-            || self.lock_scheduler().read_limit.poll_loading_read(byte_count, read_clock());
-        wait_in_turn(&self.loading_turns[class as usize], poll_read, should_wait);
+        let poll_read = || self.lock_scheduler().poll_read(flow, byte_count, read_clock());
+        wait_in_turn(&self.read_turns[flow.get_index()], poll_read, should_wait);
     }
 
-    /// Reports the calling thread's last read, unless that is too old to stand for the present.
-    pub fn record_last_read(&self) {
-        if let Some(read) = take_last_read().filter(|read| read.end_time.elapsed() < MAX_READ_AGE) {
-            self.lock_scheduler().read_limit.record_read(
-                read.byte_count,
-                read.latency,
-                read_clock(),
-            );
-        }
+    /// For reads that nothing cancels.
+    pub fn create_read_pacer(self: &Arc<Self>, flow: Flow) -> Pacer {
+        let disk = self.clone();
+        Pacer::from_delay(move |byte_count| disk.pace_read_while(flow, byte_count, || true))
     }
 }
 

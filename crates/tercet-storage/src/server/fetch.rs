@@ -9,10 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slab::Slab;
+use tercet_engine::Fetch;
 use tercet_engine::fs::{LocalFileSystem, ReadQueue};
-use tercet_engine::{Fetch, Pacer};
 use tercet_log::Time;
-use tercet_log::message::{ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse};
+use tercet_log::message::{
+    ReadClass, ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse,
+};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::Semaphore;
@@ -22,7 +24,7 @@ use tokio::time::sleep;
 
 use super::{Server, read_clock};
 use crate::node::finish_fetch;
-use crate::scheduler::{FetchQueue, Foreground, MAX_READS_IN_FLIGHT};
+use crate::scheduler::{FetchQueue, Flow, Foreground, MAX_READS_IN_FLIGHT};
 
 /// The most fetches that start before their reads are submitted.
 const MAX_BATCH_LENGTH: usize = 32;
@@ -137,7 +139,9 @@ impl FetchTask {
     fn advance_fetch(&mut self, fetch_index: usize) {
         let fetch = &mut self.fetches[fetch_index].fetch;
         while let Some(read_id) = fetch.poll_read() {
-            self.queue.push_read(ReadId { fetch_index, read_id });
+            let (_, range) = fetch.get_read(read_id);
+            self.queue
+                .push_read(ReadId { fetch_index, read_id }, (range.end - range.start) as usize);
         }
         if fetch.is_finished()
             && let PendingFetch { job: Some(job), fetch } = self.fetches.remove(fetch_index)
@@ -161,7 +165,10 @@ impl FetchTask {
             let latency = now.duration_since(start_time);
             self.last_latency = latency;
             self.queue.handle_completion(latency);
-            self.server.disk.lock_scheduler().record_latency(Foreground::Fetch, latency, now);
+            let mut scheduler = self.server.disk.lock_scheduler();
+            scheduler.record_latency(Foreground::Fetch, latency, now);
+            scheduler.record_read(bytes.map_or(0, <[u8]>::len), latency, now);
+            drop(scheduler);
             self.handle_read(id, bytes);
         });
     }
@@ -205,7 +212,7 @@ impl FetchTask {
                 let mut whole = ReadResponse::new(job.request.request_id, Vec::new(), true);
                 server.node.serve_paced_read(
                     &job.request,
-                    Pacer::default(),
+                    server.disk.create_read_pacer(Flow::Keys(ReadClass::Demand)),
                     None,
                     &mut |response| {
                         whole.items.extend(response.items);

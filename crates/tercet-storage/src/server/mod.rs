@@ -117,6 +117,13 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
         .with_context(describe_error)?;
     let release_queue = fs.enable_release_queue();
     let io_tracker = fs.get_io_tracker();
+    let disk = Arc::new(Disk::new(&config));
+    fs.set_read_observer({
+        let disk = disk.clone();
+        move |byte_count, latency| {
+            disk.lock_scheduler().record_read(byte_count, latency, read_clock())
+        }
+    });
     let started_server = Arc::new(OnceLock::new());
     let metrics = metrics::spawn_endpoints(&config.node, started_server.clone()).await?;
     let controller =
@@ -125,18 +132,19 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     controller.watch_topology().wait_for(|topology| topology.version > 0).await?;
     let mut options = config.build_node_options();
     options.mark_store = Some(Arc::new(mark_file::MarkFile::default()));
-    let mut disk = RecoveredDisk::open(fs, options, rand::random()).with_context(describe_error)?;
+    let mut recovered =
+        RecoveredDisk::open(fs, options, rand::random()).with_context(describe_error)?;
     let mut listener = network.bind(&config.node.listen).await?;
-    let (id, registration) = register_disk(&mut disk, &config, &controller)
+    let (id, registration) = register_disk(&mut recovered, &config, &controller)
         .await
         .context("cannot register with the controllers")?;
-    let topology = replica_recovery::wait_for_valid_topology(&mut disk, id, &controller).await?;
-    metrics.io_errors.inc_by(disk.has_found_damage.into());
-    let (node, writer) = StorageNode::start(disk, id, &topology, read_clock());
+    let topology =
+        replica_recovery::wait_for_valid_topology(&mut recovered, id, &controller).await?;
+    metrics.io_errors.inc_by(recovered.has_found_damage.into());
+    let (node, writer) = StorageNode::start(recovered, id, &topology, read_clock());
 
     let (fatal_errors, mut fatal_error_receiver) = mpsc::channel(1);
     let (fetch_jobs, fetch_job_receiver) = mpsc::unbounded_channel();
-    let disk = Arc::new(Disk::new(&config));
     let server = Arc::new(Server {
         boot_id: node.accepts_trust().then(rand::random),
         node,

@@ -3,6 +3,8 @@
 
 use std::io;
 use std::ops::ControlFlow;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -67,6 +69,7 @@ async fn receive_requests(
     credits: &Credits,
 ) -> io::Result<()> {
     let stream_permits = Arc::new(Semaphore::new(MAX_STREAM_COUNT));
+    let is_demanded = Arc::new(AtomicBool::new(false));
     loop {
         let mut request: ReadRequest = receiver.receive().await?;
         if request.storage_node != server.node.id() {
@@ -76,6 +79,7 @@ async fn receive_requests(
         server.metrics.count_read(&request.operation);
         if let ReadOperation::GrantResponses { count } = request.operation {
             credits.get_or_init(|| Semaphore::new(0)).add_permits(count.into());
+            is_demanded.store(request.class == ReadClass::Demand, Relaxed);
         } else if request.operation.is_bounded_fetch() {
             let responses = fetch_responses.clone();
             let permit = responses.clone().reserve_owned().await.map_err(io::Error::other)?;
@@ -83,13 +87,13 @@ async fn receive_requests(
         } else {
             let permit = stream_permits.clone().acquire_owned().await;
             let (server, responses) = (server.clone(), stream_responses.clone());
+            let is_demanded = is_demanded.clone();
             tokio::task::spawn_blocking(move || {
                 if service == Service::Copy {
                     wait_for_commits(&server, &request.operation);
                     refuse_disputed_logs(&server, &mut request, &responses);
                 }
-                serve_stream(server.clone(), service, &request, responses);
-                server.disk.record_last_read();
+                serve_stream(server.clone(), service, &request, is_demanded, responses);
                 drop(permit);
             });
         }
@@ -130,22 +134,26 @@ fn refuse_disputed_logs(
     }
 }
 
-/// Whether `request` reads or confirms small keys that no command waits for.
-fn is_loading(request: &ReadRequest) -> bool {
-    request.class != ReadClass::Demand
-        && match &request.operation {
-            ReadOperation::ReadDigests { selection, .. } => selection.key.is_none(),
-            ReadOperation::Scan { .. }
-            | ReadOperation::ScanRanges { .. }
-            | ReadOperation::ReadRangeDigests { .. } => true,
-            _ => false,
-        }
+/// Returns the kind of flow, which takes a class.
+fn select_flow(service: Service, operation: &ReadOperation) -> fn(ReadClass) -> Flow {
+    match operation {
+        _ if service == Service::Copy => Flow::Read,
+        ReadOperation::Scan { .. } => Flow::Scan,
+        ReadOperation::ReadDigests { selection, .. } if selection.key.is_none() => Flow::Scan,
+        ReadOperation::Fetch { .. }
+        | ReadOperation::ListLargeKeys { .. }
+        | ReadOperation::ScanRanges { .. }
+        | ReadOperation::ReadDigests { .. }
+        | ReadOperation::ReadRangeDigests { .. } => Flow::Keys,
+        _ => Flow::Read,
+    }
 }
 
 fn serve_stream(
     server: Arc<Server>,
     service: Service,
     request: &ReadRequest,
+    is_demanded: Arc<AtomicBool>,
     responses: mpsc::Sender<ReadResponse>,
 ) {
     if let Some(response) = server.node.answer_probe(request, read_clock(), read_wall_clock_ms()) {
@@ -153,7 +161,9 @@ fn serve_stream(
         return;
     }
     let ReadRequest { request_id, class, .. } = *request;
-    let is_loading = service == Service::Read && is_loading(request);
+    let create_flow = select_flow(service, &request.operation);
+    let get_class = move || if is_demanded.load(Relaxed) { ReadClass::Demand } else { class };
+    let peer_class = get_class();
     let last_send_time = Arc::new(Mutex::new(Instant::now()));
     // The thread's earlier streams can be of any age.
     let initial_count = count_slow_reads();
@@ -172,12 +182,10 @@ fn serve_stream(
                 }
                 !responses.is_closed()
             };
-            server.disk.record_last_read();
             if byte_count > 0 {
-                if is_loading {
-                    server.disk.pace_loading_while(class, byte_count, report_progress);
-                }
-                server.disk.pace_transfer_while(Flow::Read(class), byte_count, report_progress);
+                let flow = create_flow(get_class());
+                server.disk.pace_transfer_while(flow, byte_count, report_progress);
+                server.disk.pace_read_while(flow, byte_count, report_progress);
             }
             if report_progress() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         }
@@ -202,7 +210,7 @@ fn serve_stream(
             send,
         );
     }
-    let mut peers = PeerStreams::new(&server, class, pacer.clone());
+    let mut peers = PeerStreams::new(&server, peer_class, pacer.clone());
     server.node.serve_paced_read(request, pacer, Some(&mut peers), send);
 }
 

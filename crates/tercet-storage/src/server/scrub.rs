@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::ControlFlow;
 use std::time::Duration;
 
 use tercet_engine::Pacer;
@@ -28,15 +27,17 @@ pub(super) const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// later ones to be read here, and has not flushed past their positions.
 const CONFIRMATION_BATCH_BYTES: u64 = 4 << 20;
 
+fn create_pacer(server: &Server) -> Pacer {
+    let disk = server.disk.clone();
+    Pacer::from_delay(move |byte_count| {
+        disk.pace_transfer(Flow::Scrub, byte_count);
+        disk.pace_read_while(Flow::Scrub, byte_count, || true);
+    })
+}
+
 pub(super) fn confirm_slots(server: &Server) {
     let _context = server.read_runtime.enter();
-    let disk = server.disk.clone();
-    let pacer = Pacer::new(move |byte_count| {
-        if byte_count > 0 {
-            disk.pace_transfer(Flow::Scrub, byte_count);
-        }
-        ControlFlow::Continue(())
-    });
+    let pacer = create_pacer(server);
     let mut slots = server.node.engine().list_unconfirmed_slots().into_iter().peekable();
     while slots.peek().is_some() {
         let (mut batch, mut batch_bytes) = (Vec::new(), 0);
@@ -52,17 +53,13 @@ pub(super) fn confirm_slots(server: &Server) {
 }
 
 pub(super) fn compute_digest(server: &Server, slot: Slot) -> Option<SlotDigest> {
-    let pace = &mut |bytes| server.disk.pace_transfer(Flow::Scrub, bytes);
-    server.node.compute_digest(slot, pace)
+    server.node.compute_digest(slot, create_pacer(server))
 }
 
 /// Corrupt blocks are repaired through maintenance. Each node repairs only its own differing slots.
 pub(super) fn run_pass(server: &Server) -> tercet_engine::Result<()> {
-    while server
-        .node
-        .engine()
-        .run_scrub_step(&mut |bytes| server.disk.pace_transfer(Flow::Scrub, bytes))?
-    {}
+    let engine = server.node.engine().with_step_pacer(create_pacer(server));
+    while engine.run_scrub_step(&mut |_| {})? {}
 
     let mut mismatch_count = 0;
     for (mut comparison, slots) in plan_comparisons(server, |_| true) {

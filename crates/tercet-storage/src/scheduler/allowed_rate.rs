@@ -1,0 +1,168 @@
+//! Finds one limit of a volume, on reads or on their bytes (`journal/read-priorities.md`).
+//!
+//! At its limit a volume queues every read, and it gives no warning. The stall is in proportion to the
+//! excess, though. So the allowed rate starts low, grows in small steps while it is used up, and falls
+//! at the first stall. Near a limit that was found three times, it grows very slowly.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tercet_log::Time;
+
+use super::{MAX_DEBT, RateClock};
+
+pub const WINDOW: Duration = Duration::from_millis(100);
+/// The used rate is measured over this many windows, and the current one.
+const MEASURED_WINDOW_COUNT: u32 = 3;
+/// After this many idle windows, nothing changes any more.
+const MAX_IDLE_WINDOW_COUNT: u32 = 100;
+const MIN_SHARE_OF_INITIAL_RATE: f64 = 0.2;
+const GROWTH_NEAR_LIMIT: f64 = 1.01;
+/// A rate that is not used proves nothing, since a volume can run out of burst credits. In each
+/// window it falls by this factor, down to `MAX_HEADROOM` times the used rate.
+const DECAY: f64 = 0.9;
+const MAX_HEADROOM: f64 = 1.2;
+/// The multiples of a limit between which a rate is near it. A stall lowers the rate to the first.
+const NEAR_LIMIT: std::ops::Range<f64> = 0.8..1.25;
+/// A rate is a limit once it has stalled the disk this many more times in a row.
+const MIN_REPETITION_COUNT: u32 = 2;
+const LIMIT_LIFETIME: Duration = Duration::from_mins(10);
+/// Below a true limit, the disk does not stall again for at least this long.
+const MIN_CALM_DURATION: Duration = Duration::from_millis(1500);
+/// If so many stalls in a row each occur at a lower rate, they have another cause.
+const FUTILE_STALL_COUNT: u32 = 5;
+const SUSPENSION_DURATION: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct AllowedRate {
+    rate: f64,
+    initial_rate: f64,
+    /// The rate stays at least this high, unless a limit is known.
+    pub required_rate: f64,
+    clock: RateClock,
+    total: f64,
+    /// The start of earlier windows and of the current one, with the total by then.
+    windows: VecDeque<(Time, f64)>,
+    /// When the rate last delayed a read.
+    exhaustion_time: Option<Time>,
+    /// The time of the last decrease, and the used rate before it.
+    peak: Option<(Time, f64)>,
+    /// The peak is a limit until this time.
+    limit_deadline: Time,
+    repetition_count: u32,
+    falling_stall_count: u32,
+    suspension_end_time: Time,
+}
+
+impl AllowedRate {
+    pub fn new(initial_rate: f64, now: Time) -> Self {
+        let windows = VecDeque::from([(now, 0.0)]);
+        Self { rate: initial_rate, initial_rate, windows, ..Self::default() }
+    }
+
+    pub fn get_rate(&self) -> f64 {
+        self.rate
+    }
+
+    pub fn has_limit(&self, now: Time) -> bool {
+        now < self.limit_deadline
+    }
+
+    pub fn has_decreased_recently(&self, now: Time) -> bool {
+        self.peak.is_some_and(|(time, _)| now < time + MIN_CALM_DURATION)
+    }
+
+    pub fn get_wait(&self, now: Time) -> Duration {
+        if now < self.suspension_end_time { Duration::ZERO } else { self.clock.get_wait(now) }
+    }
+
+    pub fn record_exhaustion(&mut self, now: Time) {
+        self.exhaustion_time = Some(now);
+    }
+
+    pub fn charge_units(&mut self, count: usize, now: Time) {
+        // Reads that do not wait can exceed the rate for any time.
+        self.clock.0 = self.clock.0.min(now + WINDOW);
+        self.clock.charge_units(count, self.rate, now);
+    }
+
+    pub fn record_completion(&mut self, count: usize) {
+        self.total += count as f64;
+    }
+
+    pub fn measure_used_rate(&self, now: Time) -> f64 {
+        let (start_time, total) = self.windows[0];
+        (self.total - total) / now.duration_since(start_time).max(WINDOW).as_secs_f64()
+    }
+
+    /// `has_demand` says that more reads were ready than were allowed. Otherwise the used rate says
+    /// nothing about the disk.
+    pub fn handle_stall(&mut self, latency: Duration, has_demand: bool, now: Time) {
+        let had_limit = self.has_limit(now);
+        if now < self.suspension_end_time || (had_limit && !has_demand) {
+            return;
+        }
+        // The reads that have queued would use up the next allowance too.
+        self.clock.0 = self.clock.0.max(now + latency.min(MAX_DEBT));
+        if self.peak.is_some_and(|(time, _)| now < time + latency) {
+            return;
+        }
+        let (mut used_rate, is_early) =
+            (self.measure_used_rate(now), self.has_decreased_recently(now));
+        let old_rate = self.peak.map_or(0.0, |(_, rate)| rate);
+        let is_repeated =
+            has_demand && NEAR_LIMIT.contains(&(used_rate / old_rate)) && !(had_limit && is_early);
+        self.repetition_count = if is_repeated { self.repetition_count + 1 } else { 0 };
+        let is_limit = self.repetition_count >= MIN_REPETITION_COUNT;
+        self.limit_deadline = if is_limit { now + LIMIT_LIFETIME } else { now };
+        let is_falling = is_early && used_rate < old_rate;
+        self.falling_stall_count = if is_falling { self.falling_stall_count + 1 } else { 0 };
+        if self.falling_stall_count >= FUTILE_STALL_COUNT {
+            (self.suspension_end_time, self.limit_deadline) = (now + SUSPENSION_DURATION, now);
+        } else if is_limit && !had_limit {
+            // Growth at the normal pace can pass the limit by much.
+            used_rate = used_rate.min(old_rate);
+        }
+        self.peak = Some((now, used_rate));
+        self.rate = self.get_safe_rate();
+        tracing::debug!(used_rate, is_limit, ?latency, "a read has stalled");
+    }
+
+    fn get_safe_rate(&self) -> f64 {
+        let peak_rate = self.peak.map_or(f64::INFINITY, |(_, rate)| rate);
+        (peak_rate * NEAR_LIMIT.start).max(self.initial_rate * MIN_SHARE_OF_INITIAL_RATE)
+    }
+
+    /// A rate that is used up grows by the factor `growth` in each window.
+    pub fn finish_windows(&mut self, growth: f64, now: Time) {
+        let last_start = self.windows.back().expect("there is a current window").0;
+        let count = now.duration_since(last_start).div_duration_f64(WINDOW) as u32;
+        for index in count.saturating_sub(MAX_IDLE_WINDOW_COUNT)..count {
+            let end_time = last_start + WINDOW * (index + 1);
+            self.rate = self.compute_next_rate(growth, end_time);
+            self.windows.push_back((end_time, self.total));
+            if self.windows.len() > MEASURED_WINDOW_COUNT as usize + 1 {
+                self.windows.pop_front();
+            }
+        }
+    }
+
+    fn compute_next_rate(&self, growth: f64, now: Time) -> f64 {
+        let (rate, used_rate) = (self.rate, self.measure_used_rate(now));
+        let limit = self.peak.filter(|_| self.has_limit(now)).map(|(_, rate)| rate);
+        let (grown_rate, min_rate) = match limit {
+            Some(limit) if rate < limit * NEAR_LIMIT.end => (
+                self.get_safe_rate().clamp(rate * GROWTH_NEAR_LIMIT, rate * growth),
+                self.get_safe_rate().min(self.initial_rate.max(self.required_rate)),
+            ),
+            _ => (rate * growth, self.initial_rate.min(rate * growth).max(self.required_rate)),
+        };
+        let rate = match self.exhaustion_time.is_some_and(|time| now <= time + WINDOW) {
+            true => grown_rate,
+            false => (used_rate * MAX_HEADROOM).clamp(rate * DECAY, rate),
+        };
+        // Reads that neither waited nor stalled have tested their rate.
+        let is_tested = self.peak.is_none_or(|(time, _)| time < self.windows[0].0);
+        rate.max(min_rate).max(if is_tested { used_rate } else { 0.0 })
+    }
+}

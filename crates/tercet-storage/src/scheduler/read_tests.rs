@@ -1,0 +1,215 @@
+//! The limits on reads against a model of Linux's block throttle, in simulated time.
+
+use std::collections::VecDeque;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::tests::create_scheduler;
+use super::*;
+
+const TICK: Duration = Duration::from_micros(100);
+const REFILL_PERIOD: Duration = Duration::from_millis(100);
+const KEY_BYTES: usize = 8 << 10;
+const SCAN_BYTES: usize = 128 << 10;
+const THREADS_PER_FLOW: usize = 6;
+/// Reads and bytes per second.
+const CLOUD_VOLUME: [f64; 2] = [3000.0, 125e6];
+const SMALL_VOLUME: [f64; 2] = [150.0, 6.25e6];
+const FAST_DISK: [f64; 2] = [100e3, 2e9];
+
+/// Admits reads in order. It grants each period's allowance in advance, and keeps up to one more.
+#[derive(Default)]
+struct Throttle {
+    limits: [f64; 2],
+    allowances: [f64; 2],
+    refill_time: Time,
+    free_time: Time,
+}
+
+impl Throttle {
+    /// Returns the completion time.
+    fn submit_read(&mut self, byte_count: usize, now: Time) -> Time {
+        self.free_time = self.free_time.max(now);
+        let costs = [1.0, byte_count as f64];
+        while self.free_time >= self.refill_time || (0..2).any(|i| self.allowances[i] < costs[i]) {
+            self.free_time = self.free_time.max(self.refill_time);
+            self.refill_time = self.refill_time + REFILL_PERIOD;
+            for (allowance, limit) in self.allowances.iter_mut().zip(self.limits) {
+                let refill = limit * REFILL_PERIOD.as_secs_f64();
+                *allowance = allowance.min(refill) + refill;
+            }
+        }
+        (0..2).for_each(|index| self.allowances[index] -= costs[index]);
+        self.free_time + Duration::from_micros(400)
+    }
+}
+
+struct Scenario<'a> {
+    limits: [f64; 2],
+    fetch_rate: f64,
+    /// Each with the size of its reads.
+    flows: &'a [(Flow, usize)],
+    append_rate: f64,
+    /// The disk also stalls for 20 ms at random intervals with this mean.
+    noise_interval: Duration,
+    seconds: u64,
+}
+
+const QUIET_SCENARIO: Scenario = Scenario {
+    limits: CLOUD_VOLUME,
+    fetch_rate: 0.0,
+    flows: &[],
+    append_rate: 0.0,
+    noise_interval: Duration::MAX,
+    seconds: 60,
+};
+
+#[derive(Debug, Default)]
+struct Results {
+    /// By flow, its share of the limit that its reads reach first.
+    shares: Vec<f64>,
+    fetch_share: f64,
+    refusal_count: u32,
+    /// Of the fetches that were served.
+    late_percent: f64,
+    max_latency: Duration,
+}
+
+fn run_scenario(scenario: &Scenario, seed: u64) -> Results {
+    let Scenario { limits, fetch_rate, flows, seconds, .. } = *scenario;
+    let (mut scheduler, mut random) = (create_scheduler(), ChaCha8Rng::seed_from_u64(seed));
+    scheduler.set_append_rate(scenario.append_rate);
+    let mut disk = Throttle { limits, ..Throttle::default() };
+    let (mut queue, mut in_flight) = (FetchQueue::default(), VecDeque::new());
+    let mut results = Results { shares: vec![0.0; flows.len()], ..Results::default() };
+    let get_share = |bytes| (1.0 / limits[0]).max(bytes as f64 / limits[1]) / seconds as f64;
+    // The time at which each thread wakes up, and the start of its read.
+    let mut threads = vec![(Time(0), None); flows.len() * THREADS_PER_FLOW];
+    let (mut fetch_time, mut latencies) = (Time(0), Vec::new());
+    for now in (0..seconds * 1_000_000_000).step_by(TICK.as_nanos() as usize).map(Time) {
+        if random.random_bool(TICK.div_duration_f64(scenario.noise_interval)) {
+            disk.free_time = disk.free_time.max(now) + Duration::from_millis(20);
+        }
+        while fetch_rate > 0.0 && fetch_time <= now {
+            queue.push_read(now, KEY_BYTES);
+            fetch_time =
+                fetch_time + Duration::from_secs_f64(-random.random::<f64>().ln() / fetch_rate);
+        }
+        while let Some((arrival, start, _)) = in_flight.pop_front_if(|(_, _, end)| *end <= now) {
+            queue.handle_completion(now.duration_since(start));
+            scheduler.record_read(KEY_BYTES, now.duration_since(start), now);
+            latencies.push(now.duration_since(arrival));
+            results.fetch_share += get_share(KEY_BYTES);
+        }
+        while let Some(arrival) = queue.poll_read(&mut scheduler, now) {
+            in_flight.push_back((arrival, now, disk.submit_read(KEY_BYTES, now)));
+        }
+        while queue.poll_refusal().is_some() {
+            scheduler.record_refusal(now);
+            results.refusal_count += 1;
+        }
+        for (index, (wake_time, start_time)) in threads.iter_mut().enumerate() {
+            let (flow, byte_count) = flows[index / THREADS_PER_FLOW];
+            if now < *wake_time {
+                continue;
+            }
+            if let Some(start_time) = start_time.take() {
+                scheduler.record_read(byte_count, now.duration_since(start_time), now);
+                results.shares[index / THREADS_PER_FLOW] += get_share(byte_count);
+            }
+            match scheduler.poll_read(flow, byte_count, now) {
+                Some(wait) => *wake_time = now + wait,
+                None => (*wake_time, *start_time) = (disk.submit_read(byte_count, now), Some(now)),
+            }
+        }
+    }
+    let late_count = latencies.iter().filter(|latency| latency.as_millis() >= 50).count();
+    results.late_percent = 100.0 * late_count as f64 / latencies.len().max(1) as f64;
+    results.max_latency = latencies.into_iter().max().unwrap_or_default();
+    println!("{limits:?}, {fetch_rate} fetches/s, {:?}: {results:.2?}", flows.first());
+    results
+}
+
+#[test]
+fn background_reads_use_most_of_a_limited_disk_and_make_no_fetch_late() {
+    for class in [ReadClass::Recovery, ReadClass::Maintenance] {
+        for flow in [(Flow::Keys(class), KEY_BYTES), (Flow::Scan(class), SCAN_BYTES)] {
+            for (limits, fetch_rate) in [(CLOUD_VOLUME, 250.0), (SMALL_VOLUME, 12.0)] {
+                for seed in 0..3 {
+                    let scenario =
+                        Scenario { limits, fetch_rate, flows: &[flow], ..QUIET_SCENARIO };
+                    let results = run_scenario(&scenario, seed);
+                    // One scan read takes a fifth of the small volume's allowance.
+                    let max_percent = if limits == CLOUD_VOLUME { 0.0 } else { 0.5 };
+                    assert!(results.late_percent <= max_percent && results.refusal_count == 0);
+                    assert!(results.shares[0] > 0.8);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn each_priority_excludes_the_lower_ones() {
+    let flows = [
+        (Flow::Keys(ReadClass::Demand), SCAN_BYTES),
+        (Flow::Keys(ReadClass::Recovery), KEY_BYTES),
+        (Flow::Keys(ReadClass::Planned), KEY_BYTES),
+        (Flow::Keys(ReadClass::Maintenance), KEY_BYTES),
+        (Flow::Scan(ReadClass::Recovery), SCAN_BYTES),
+        (Flow::Scrub, SCAN_BYTES),
+    ];
+    for index in 0..flows.len() {
+        let scenario = Scenario { fetch_rate: 50.0, flows: &flows[index..], ..QUIET_SCENARIO };
+        let shares = run_scenario(&scenario, 0).shares;
+        assert!(shares[0] > 0.8 && shares[1..].iter().all(|share| (0.001..0.05).contains(share)));
+    }
+}
+
+#[test]
+fn log_reads_and_compaction_keep_up_with_the_appends() {
+    let flows = [
+        (Flow::Keys(ReadClass::Recovery), SCAN_BYTES),
+        (Flow::Read(ReadClass::Maintenance), SCAN_BYTES),
+        (Flow::Compaction, SCAN_BYTES),
+    ];
+    let scenario = Scenario { fetch_rate: 50.0, flows: &flows, append_rate: 5e6, ..QUIET_SCENARIO };
+    let results = run_scenario(&scenario, 0);
+    assert!(
+        results.shares[1] * CLOUD_VOLUME[1] > 14e6 && results.shares[2] * CLOUD_VOLUME[1] > 24e6
+    );
+}
+
+#[test]
+fn fetches_beyond_the_limit_are_refused_and_the_others_are_not_late() {
+    let (keys, scan) = (Flow::Keys(ReadClass::Recovery), Flow::Scan(ReadClass::Recovery));
+    for (flow, min_shares) in [((keys, KEY_BYTES), [0.9, 0.0]), ((scan, SCAN_BYTES), [0.75, 0.4])] {
+        let scenario = Scenario { fetch_rate: 6000.0, flows: &[flow], ..QUIET_SCENARIO };
+        let results = run_scenario(&scenario, 0);
+        assert!(results.late_percent < 1.0 && results.max_latency < Duration::from_millis(200));
+        assert!(results.fetch_share > min_shares[0] && results.shares[0] > min_shares[1]);
+    }
+}
+
+#[test]
+fn stalls_with_another_cause_leave_a_fast_disk_usable() {
+    for interval_ms in [100, 300, 1000, 3000] {
+        for fetch_rate in [10.0, 20e3] {
+            let noise_interval = Duration::from_millis(interval_ms);
+            let flows = &[(Flow::Scan(ReadClass::Maintenance), SCAN_BYTES)];
+            let scenario = Scenario {
+                limits: FAST_DISK,
+                fetch_rate,
+                flows,
+                noise_interval,
+                seconds: 30,
+                ..QUIET_SCENARIO
+            };
+            let results = run_scenario(&scenario, 0);
+            assert!(results.shares[0] * FAST_DISK[1] > 2.0 * RECOVERY_FLOOR);
+            // A disk that is stalled for a fifth of the time has backlogs by itself.
+            assert!(results.refusal_count == 0 || interval_ms == 100);
+        }
+    }
+}
