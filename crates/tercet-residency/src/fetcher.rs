@@ -2,7 +2,7 @@
 //!
 //! A slow or silent replica is left as soon as its oldest request is late. Hedges cover the requests
 //! that were already sent, and have a budget, so that overload does not multiply the work. A replica
-//! that reports overload gets a window, so that most refusals need no round trip.
+//! that reports overload gets a window for that class, so that most refusals need no round trip.
 //!
 //! Checksums cannot show a fault that preceded them, so a replica says whether its slot is confirmed.
 //! If not, a second replica confirms the answer, and if they differ, the third decides. An unconfirmed
@@ -78,6 +78,7 @@ pub enum FetcherOutput<T> {
 
 struct Request {
     fetch_id: u64,
+    class: ReadClass,
     send_time: Time,
     chunks: Vec<Bytes>,
 }
@@ -89,8 +90,8 @@ struct Link {
     response_time: Time,
     /// Its last answer needed no second replica, so the next fetch asks none in advance.
     is_confirmed: bool,
-    /// The limit on `requests` after the replica last reported overload, and when that was.
-    window: Option<(f32, Time)>,
+    /// By class, the limit on `requests` after the replica last refused such a fetch, and when that was.
+    windows: BTreeMap<ReadClass, (f32, Time)>,
     /// By request ID, which increases with the send time.
     requests: BTreeMap<u64, Request>,
 }
@@ -106,26 +107,28 @@ impl Link {
         self.mean_latency / (1 << (idle_time.div_duration_f32(LATENCY_HALF_LIFE) as u32).min(31))
     }
 
-    fn get_window(&self, now: Time) -> f32 {
-        self.window.map_or(f32::INFINITY, |(size, time)| {
+    /// A refusal does not limit the higher classes, which the replica serves first.
+    fn get_window(&self, now: Time, class: ReadClass) -> f32 {
+        let get_size = |(_, &(size, time)): (_, &(f32, Time))| {
             size * now.duration_since(time).div_duration_f32(WINDOW_DOUBLING_TIME).exp2()
-        })
+        };
+        self.windows.range(..=class).map(get_size).fold(f32::INFINITY, f32::min)
     }
 
-    fn is_full(&self, now: Time) -> bool {
-        self.requests.len() as f32 >= self.get_window(now)
+    fn is_full(&self, now: Time, class: ReadClass) -> bool {
+        self.requests.len() as f32 >= self.get_window(now, class)
     }
 
     /// Whether it has room, and its oldest request is younger than `max_age`.
-    fn is_usable(&self, now: Time, max_age: Duration) -> bool {
-        !self.is_full(now) && self.get_oldest_age(now) < max_age
+    fn is_usable(&self, now: Time, class: ReadClass, max_age: Duration) -> bool {
+        !self.is_full(now, class) && self.get_oldest_age(now) < max_age
     }
 
     /// The requests that were sent before the last reduction do not cause another.
-    fn shrink_window(&mut self, now: Time, send_time: Time) {
-        if self.window.is_none_or(|(_, time)| time <= send_time) {
-            let size = self.get_window(now).min(self.requests.len() as f32 + 1.0);
-            self.window = Some(((size * WINDOW_SHRINK_FACTOR).max(1.0), now));
+    fn shrink_window(&mut self, now: Time, &Request { class, send_time, .. }: &Request) {
+        if self.windows.get(&class).is_none_or(|&(_, time)| time <= send_time) {
+            let size = self.get_window(now, class).min(self.requests.len() as f32 + 1.0);
+            self.windows.insert(class, ((size * WINDOW_SHRINK_FACTOR).max(1.0), now));
         }
     }
 
@@ -149,6 +152,7 @@ enum Attempt {
 
 struct Fetch<T> {
     token: T,
+    class: ReadClass,
     operation: ReadOperation,
     replicas: ReplicaSet,
     attempts: [Attempt; REPLICA_COUNT],
@@ -224,11 +228,13 @@ impl<T> Fetcher<T> {
         }
     }
 
-    /// `operation` is a `Fetch` of bounded size. `token` returns in a `Complete` output.
+    /// `operation` is a `Fetch` of bounded size. Its `class` is `Recovery` if the slot is still
+    /// loading, and `Demand` otherwise. `token` returns in a `Complete` output.
     pub fn start_fetch(
         &mut self,
         now: Time,
         replicas: ReplicaSet,
+        class: ReadClass,
         operation: ReadOperation,
         confirmation: Option<Confirmation>,
         token: T,
@@ -238,6 +244,7 @@ impl<T> Fetcher<T> {
         let (fetch_id, attempts) = (self.last_id, [Attempt::NotSent; REPLICA_COUNT]);
         let fetch = Fetch {
             token,
+            class,
             operation,
             replicas,
             attempts,
@@ -246,11 +253,11 @@ impl<T> Fetcher<T> {
             confirmation,
         };
         self.fetches.insert(fetch_id, fetch);
-        let has_full_link = self.has_full_link(now, replicas);
+        let has_full_link = self.has_full_link(now, replicas, class);
         let max_age = if has_full_link { SILENCE_THRESHOLD } else { FETCH_TIMEOUT };
         if has_full_link {
             let links = replicas.iter().filter_map(|node| self.links.get(node));
-            let links = links.filter(|link| link.is_usable(now, max_age));
+            let links = links.filter(|link| link.is_usable(now, class, max_age));
             let count_votes = |link: &Link| 1 + usize::from(link.is_confirmed);
             if links.map(count_votes).sum::<usize>() <= usize::from(confirmation.is_some()) {
                 return self.complete_fetch(fetch_id, Err(FetchError::Overloaded));
@@ -282,7 +289,7 @@ impl<T> Fetcher<T> {
                     ..
                 } => return self.complete_fetch(fetch_id, Err(FetchError::Fenced)),
                 ReadItem::Failed { error: ReadError::Overloaded, .. } => {
-                    link.shrink_window(now, request.send_time);
+                    link.shrink_window(now, &request);
                     return self.handle_refusal(now, node, fetch_id, Attempt::Overloaded);
                 }
                 ReadItem::Failed { error: ReadError::Disputed, .. } => {
@@ -335,8 +342,10 @@ impl<T> Fetcher<T> {
         self.outputs.pop_front()
     }
 
-    fn has_full_link(&self, now: Time, replicas: ReplicaSet) -> bool {
-        replicas.iter().any(|node| self.links.get(node).is_some_and(|link| link.is_full(now)))
+    fn has_full_link(&self, now: Time, replicas: ReplicaSet, class: ReadClass) -> bool {
+        replicas
+            .iter()
+            .any(|node| self.links.get(node).is_some_and(|link| link.is_full(now, class)))
     }
 
     fn expects_confirmed_answer(&self, fetch_id: u64) -> bool {
@@ -368,7 +377,8 @@ impl<T> Fetcher<T> {
         let has_all_responses = fetch.has_all_responses();
         let is_overloaded = fetch.replicas.iter().zip(fetch.attempts).any(|(node, attempt)| {
             let link = self.links.get(node).filter(|_| attempt == Attempt::NotSent);
-            attempt == Attempt::Overloaded || link.is_some_and(|link| link.is_full(now))
+            attempt == Attempt::Overloaded
+                || link.is_some_and(|link| link.is_full(now, fetch.class))
         });
         let max_age = if is_overloaded {
             SILENCE_THRESHOLD
@@ -426,9 +436,9 @@ impl<T> Fetcher<T> {
             return self.seek_confirmation(now, fetch_id);
         }
         fetch.reset_refusals();
-        let (replicas, attempts) = (fetch.replicas, fetch.attempts);
+        let Fetch { replicas, attempts, class, .. } = *fetch;
         let is_overloaded =
-            attempts.contains(&Attempt::Overloaded) || self.has_full_link(now, replicas);
+            attempts.contains(&Attempt::Overloaded) || self.has_full_link(now, replicas, class);
         if age >= SILENCE_THRESHOLD && is_overloaded {
             if self.send_request(now, fetch_id, SILENCE_THRESHOLD).is_none() {
                 self.complete_fetch(fetch_id, Err(FetchError::Overloaded));
@@ -453,16 +463,16 @@ impl<T> Fetcher<T> {
         let fetch = self.fetches.get_mut(&fetch_id)?;
         let rate_replica = |index: usize| {
             let link = self.links.get(&fetch.replicas[index])?;
-            (fetch.attempts[index] == Attempt::NotSent && link.is_usable(now, max_age))
+            (fetch.attempts[index] == Attempt::NotSent && link.is_usable(now, fetch.class, max_age))
                 .then(|| (link.estimate_latency(now), index))
         };
         let (latency, index) = (0..REPLICA_COUNT).filter_map(rate_replica).min()?;
         fetch.attempts[index] = Attempt::Pending;
         self.last_id += 1;
         let (request_id, storage_node) = (self.last_id, fetch.replicas[index]);
-        let request = Request { fetch_id, send_time: now, chunks: Vec::new() };
+        let (class, operation) = (fetch.class, fetch.operation.clone());
+        let request = Request { fetch_id, class, send_time: now, chunks: Vec::new() };
         self.links.get_mut(&storage_node)?.requests.insert(request_id, request);
-        let (class, operation) = (ReadClass::Demand, fetch.operation.clone());
         let request = ReadRequest { request_id, storage_node, class, operation };
         self.outputs.push_back(FetcherOutput::Send(request));
         Some(latency)
@@ -533,7 +543,14 @@ mod tests {
         let (mut now, mut responses) = (Time(0), BTreeMap::new());
         while now < Time(0) + duration || fetcher.next_timeout().is_some() {
             if now < Time(0) + duration {
-                fetcher.start_fetch(now, REPLICAS, create_operation(), None, now);
+                fetcher.start_fetch(
+                    now,
+                    REPLICAS,
+                    ReadClass::Demand,
+                    create_operation(),
+                    None,
+                    now,
+                );
             }
             for ((_, request_id), (node, item)) in responses.extract_if(..(now, 0), |_, _| true) {
                 let response = ReadResponse::new(request_id, vec![item], true);
@@ -585,7 +602,14 @@ mod tests {
         REPLICAS.into_iter().for_each(|node| fetcher.handle_connected(node, Default::default()));
         let mut count_requests = |is_confirmed| {
             let confirmation = Some(Confirmation::default());
-            fetcher.start_fetch(Time(0), REPLICAS, create_operation(), confirmation, ());
+            fetcher.start_fetch(
+                Time(0),
+                REPLICAS,
+                ReadClass::Demand,
+                create_operation(),
+                confirmation,
+                (),
+            );
             let mut request_count = 0;
             while let Some(FetcherOutput::Send(request)) = fetcher.poll_output() {
                 request_count += 1;
@@ -650,6 +674,26 @@ mod tests {
     }
 
     #[test]
+    fn refusals_for_a_loading_slot_do_not_limit_the_fetches_of_other_slots() {
+        let mut fetcher = Fetcher::default();
+        fetcher.handle_connected(REPLICAS[0], Default::default());
+        let start_fetch = |fetcher: &mut Fetcher<()>, class| {
+            fetcher.start_fetch(Time(0), REPLICAS, class, create_operation(), None, ());
+            match fetcher.poll_output() {
+                Some(FetcherOutput::Send(request)) => Some(request.request_id),
+                _ => None,
+            }
+        };
+        let request_id = start_fetch(&mut fetcher, ReadClass::Recovery).unwrap();
+        let items = vec![ReadItem::Failed { slot: 0, error: ReadError::Overloaded }];
+        fetcher.handle_response(Time(0), REPLICAS[0], ReadResponse::new(request_id, items, true));
+        assert!(matches!(fetcher.poll_output(), Some(FetcherOutput::Complete(_, Err(_)))));
+        let classes = [ReadClass::Recovery, ReadClass::Recovery, ReadClass::Demand];
+        let are_sent = classes.map(|class| start_fetch(&mut fetcher, class).is_some());
+        assert_eq!(are_sent, [true, false, true]);
+    }
+
+    #[test]
     fn lagging_replicas_are_asked_again() {
         let record = run_fetches(STEP, |replica, now| match replica {
             0 => Behavior::Ignore,
@@ -687,7 +731,14 @@ mod tests {
     ) -> (Duration, Result<Fetched, FetchError>) {
         let (mut fetcher, mut now) = (Fetcher::default(), Time(0));
         REPLICAS.into_iter().for_each(|node| fetcher.handle_connected(node, Default::default()));
-        fetcher.start_fetch(now, REPLICAS, create_operation(), Some(confirmation), ());
+        fetcher.start_fetch(
+            now,
+            REPLICAS,
+            ReadClass::Demand,
+            create_operation(),
+            Some(confirmation),
+            (),
+        );
         loop {
             match fetcher.poll_output() {
                 Some(FetcherOutput::Complete((), result)) => {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tercet_cluster::Topology;
-use tercet_log::message::{ReadOperation, ReadRequest};
+use tercet_log::message::{ReadClass, ReadOperation, ReadRequest};
 use tercet_log::{NodeId, Slot, Time};
 use tercet_net::{Connection, Service};
 use tercet_residency::{Confirmation, FetchError, Fetcher, FetcherOutput};
@@ -79,6 +79,7 @@ impl FetchClient {
         &self,
         now: Time,
         slot: Slot,
+        class: ReadClass,
         operation: ReadOperation,
         recipient: Recipient,
     ) {
@@ -98,6 +99,7 @@ impl FetchClient {
             fetcher.start_fetch(
                 now,
                 replicas,
+                class,
                 operation,
                 Some(Confirmation { is_down }),
                 recipient,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use tercet_data::{FetchTicket, KeyBuilder, LoadedKey, Residency, SlotTable, ValueType};
-use tercet_log::message::{ReadOperation, ReadTarget};
+use tercet_log::message::{ReadClass, ReadOperation, ReadTarget};
 use tercet_log::{HashRange, Slot};
 use tercet_residency::{FetchError, Fetched, Host, acquire_ticket, read_whole_key};
 use tokio::sync::oneshot;
@@ -274,8 +274,18 @@ impl ResidencyManager {
         let fetch = client.key_fetches.insert(slot, ticket, is_shared, now);
         fetch.needs_value.set(needs_value);
         let operation = make_operation(target, Bytes::copy_from_slice(key), HashRange::ALL);
-        client.start_fetch(now, slot, operation, Recipient::Key(fetch.clone()));
+        let class = self.get_fetch_class(slot);
+        client.start_fetch(now, slot, class, operation, Recipient::Key(fetch.clone()));
         Some(fetch)
+    }
+
+    /// The misses of a claimed slot can exceed the disks' rate, and must not delay the other slots'.
+    fn get_fetch_class(&self, slot: Slot) -> ReadClass {
+        if self.loading_slots.read().contains(&slot) {
+            ReadClass::Recovery
+        } else {
+            ReadClass::Demand
+        }
     }
 
     pub(super) async fn handle_responses(self: Arc<Self>, fetches: &'static KeyFetches) {
@@ -398,7 +408,8 @@ impl ResidencyManager {
         let (start, (sender, receiver)) = (read_time(), oneshot::channel());
         let target = self.get_read_target(slot).ok_or(FetchError::Fenced)?;
         let operation = make_operation(target, key.clone(), member_range);
-        self.get_fetch_client().start_fetch(start, slot, operation, Recipient::Channel(sender));
+        let (class, recipient) = (self.get_fetch_class(slot), Recipient::Channel(sender));
+        self.get_fetch_client().start_fetch(start, slot, class, operation, recipient);
         let response = receiver.await.expect("every fetch completes");
         self.metrics.record_fetch(read_time().duration_since(start), response.as_ref().err());
         build_key(slot, response, member_range).await

@@ -228,8 +228,9 @@ impl ReadStream {
     }
 
     async fn receive_response(&mut self) -> io::Result<ReadResponse> {
-        let (count, storage_node, class) =
-            (self.acquire_grants().await, self.storage_node, self.class);
+        let (count, storage_node) = (self.acquire_grants().await, self.storage_node);
+        let is_demanded = matches!(self.grants, Some((_, Priority::DemandedKey)));
+        let class = if is_demanded { ReadClass::Demand } else { self.class };
         let connection = self.connection.as_mut().expect("it is taken on drop");
         if count > 0 {
             let operation = ReadOperation::GrantResponses { count };

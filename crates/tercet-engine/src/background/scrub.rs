@@ -14,13 +14,13 @@ impl<F: FileSystem> Engine<F> {
     /// Verifies the next run file, bypassing the page cache, and adds to `get_corrupt_slots`.
     /// Damage to anything that is also in memory is repaired locally. Returns `false` at the end of
     /// each pass.
-    pub fn run_scrub_step(&self, pace: &mut dyn FnMut(usize)) -> Result<bool> {
+    pub fn run_scrub_step(&self) -> Result<bool> {
         let shared = &self.shared;
         let mut next_id = shared.next_scrub_id.lock();
         let run = shared.catalog.lock().runs.range(*next_id..).next().map(|(_, run)| run.clone());
         let Some(run) = run else {
             *next_id = 0;
-            return self.scrub_recovery_state(pace).map(|()| false);
+            return self.scrub_recovery_state().map(|()| false);
         };
         *next_id = run.id + 1;
 
@@ -36,7 +36,7 @@ impl<F: FileSystem> Engine<F> {
                     .any(|live| live.is_same(&section))
             };
             if is_live()
-                && let Err(error) = verify_section(&section, &mut buffer, pace)
+                && let Err(error) = verify_section(&section, &mut buffer)
                 && is_live()
             {
                 tracing::error!(%error, slot = section.slot, "scrub found an unreadable block");
@@ -52,8 +52,8 @@ impl<F: FileSystem> Engine<F> {
     }
 
     /// A flush replaces the manifest, the state file and the WAL that recovery would replay.
-    fn scrub_recovery_state(&self, pace: &mut dyn FnMut(usize)) -> Result<()> {
-        if self.is_metadata_intact() && self.is_unflushed_wal_intact(pace) {
+    fn scrub_recovery_state(&self) -> Result<()> {
+        if self.is_metadata_intact() && self.is_unflushed_wal_intact() {
             return Ok(());
         }
         tracing::error!("scrub found a corrupt manifest, state file or WAL; rewriting from memory");
@@ -72,32 +72,22 @@ impl<F: FileSystem> Engine<F> {
                 .is_none_or(|&id| is_intact(&FileKind::State.format_name(id)))
     }
 
-    fn is_unflushed_wal_intact(&self, pace: &mut dyn FnMut(usize)) -> bool {
+    fn is_unflushed_wal_intact(&self) -> bool {
         let wal = &self.shared.wal;
         let mut reader = WalReader::new(wal, wal.replay_position.get());
         reader.pacer = self.step_pacer.clone();
         let end_position = wal.durable_position.get();
-        while let Ok(Some(batch)) = reader.read_batch(end_position) {
-            pace((reader.position - batch.position) as usize);
-        }
+        while let Ok(Some(_)) = reader.read_batch(end_position) {}
         // A concurrent flush may have released the segment at which the reader stopped.
         reader.position >= end_position || reader.position < wal.replay_position.get()
     }
 }
 
-fn verify_section<F: FileSystem>(
-    section: &Section<F>,
-    buffer: &mut ReadBuffer,
-    pace: &mut dyn FnMut(usize),
-) -> Result<()> {
+fn verify_section<F: FileSystem>(section: &Section<F>, buffer: &mut ReadBuffer) -> Result<()> {
     let contents = section.contents();
     let mut offset = contents.data_offset;
     while offset < contents.data_end() {
-        let end = contents.data_end().min(offset + buffer.max_readahead_bytes as u64);
-        pace((end - offset) as usize);
-        while offset < end {
-            offset += section.run.read_block(offset, contents.data_end(), buffer)?.len() as u64;
-        }
+        offset += section.run.read_block(offset, contents.data_end(), buffer)?.len() as u64;
     }
     Ok(())
 }

@@ -117,7 +117,7 @@ fn scrub_reports_only_the_damaged_slot_and_a_snapshot_repairs_it() {
     let mut node = create_populated_node(&disk);
     let peer_effects = node.scan(create_request(1, Selection::ALL)).unwrap().effects;
     disk.corrupt_byte(&find_file(&disk, "run-").0, 100);
-    while node.engine.run_scrub_step(&mut |_| {}).unwrap() {}
+    while node.engine.run_scrub_step().unwrap() {}
     assert_eq!(node.engine.get_corrupt_slots(), [1]);
     assert!(matches!(node.read_keyspace(1), Err(EngineError::Corrupt { .. })));
 
@@ -126,7 +126,7 @@ fn scrub_reports_only_the_damaged_slot_and_a_snapshot_repairs_it() {
     builder.add_effects(1, &peer_effects).unwrap();
     builder.finish_slot(1, state.last_lsn, state.history).unwrap();
     node.writer.install_snapshot(&builder.finish().unwrap(), &[1]).unwrap();
-    while node.engine.run_scrub_step(&mut |_| {}).unwrap() {}
+    while node.engine.run_scrub_step().unwrap() {}
     assert!(node.engine.get_corrupt_slots().is_empty());
     assert_eq!(open_node(&disk).unwrap().read_keyspace(1).unwrap(), build_keyspace(&peer_effects));
 }
@@ -143,7 +143,7 @@ fn scrub_repairs_metadata_and_unflushed_wal_from_memory() {
             _ => 17,
         };
         disk.corrupt_byte(&name, offset);
-        while node.engine.run_scrub_step(&mut |_| {}).unwrap() {}
+        while node.engine.run_scrub_step().unwrap() {}
         node.run_background_steps().unwrap();
         assert_eq!(open_node(&disk).unwrap().read_keyspace(1).unwrap().len(), 52, "{name}");
     }

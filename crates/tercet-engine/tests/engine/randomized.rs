@@ -279,7 +279,7 @@ impl Simulation {
             self.restart();
         }
         self.node.flush();
-        while self.node.engine.run_scrub_step(&mut |_| {}).unwrap() {}
+        while self.node.engine.run_scrub_step().unwrap() {}
         assert!(self.node.engine.get_corrupt_slots().is_empty());
         self.restart();
     }

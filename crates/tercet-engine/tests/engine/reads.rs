@@ -350,7 +350,7 @@ fn concurrent_scans_are_consistent_on_a_real_disk() {
         &|| engine.run_wal_step(),
         &|| engine.run_flush_step(&mut |_| {}),
         &|| engine.run_compaction_step(&mut |_| {}),
-        &|| engine.run_scrub_step(&mut |_| {}),
+        &|| engine.run_scrub_step(),
         &check_scan,
     ];
     std::thread::scope(|scope| {

@@ -25,7 +25,8 @@ pub struct ReadRequest {
 pub enum ReadClass {
     /// A client's command waits for it.
     Demand,
-    /// It restores what a failure took: a claimed slot's keys, or a copy that commits await.
+    /// It restores what a failure took: a claimed slot's keys, also when a command fetches one, or a
+    /// copy that commits await.
     Recovery,
     /// It prepares a move or restores redundancy.
     Planned,
@@ -60,7 +61,7 @@ pub enum ReadOperation {
     /// `min_key_bytes`. A `Scan` may judge a key differently.
     ListLargeKeys { targets: Vec<ReadTarget>, min_key_bytes: u64 },
     /// Allows `count` more responses on this connection, and has none itself. Until the first
-    /// grant, only TCP limits them.
+    /// grant, only TCP limits them. A grant of the class `Demand` raises the streams to that class.
     GrantResponses { count: u16 },
     /// Answered from memory, with one `Probe` or `Failed` per slot.
     ProbeLogs { slots: Vec<Slot> },

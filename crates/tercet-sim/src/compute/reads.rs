@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tercet_data::{FetchTicket, LoadedKey};
-use tercet_log::message::{ReadItem, ReadOperation, ReadRequest};
+use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadRequest};
 use tercet_log::{HashRange, NodeId, REPLICA_COUNT, Slot, Time};
 use tercet_residency::{
     Confirmation, Fetched, FetcherOutput, Host, ReplicaDistance, acquire_ticket,
@@ -54,6 +54,7 @@ impl ComputeProcess {
         self.fetcher.start_fetch(
             context.read_clock(self.host),
             replicas,
+            ReadClass::Demand,
             operation,
             Some(Confirmation { is_down }),
             (slot, ticket),

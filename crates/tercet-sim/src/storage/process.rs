@@ -128,7 +128,7 @@ impl StorageProcess {
         keep_fatal_error(self.node.run_maintenance(now))?;
         for _ in 0..3 {
             keep_fatal_error(match context.random.random_range(0..16) {
-                0 => engine.run_scrub_step(&mut drop),
+                0 => engine.run_scrub_step(),
                 1..5 => engine.run_compaction_step(&mut drop),
                 5..10 => engine.run_flush_step(&mut drop),
                 _ => engine.run_wal_step(),

@@ -26,7 +26,9 @@ const MAX_HEADROOM: f64 = 1.2;
 const NEAR_LIMIT: std::ops::Range<f64> = 0.8..1.25;
 /// A rate is a limit once it has stalled the disk this many more times in a row.
 const MIN_REPETITION_COUNT: u32 = 2;
-const LIMIT_LIFETIME: Duration = Duration::from_mins(10);
+const LIMIT_LIFETIME: Duration = Duration::from_hours(1);
+/// A limit was mistaken, or has been raised, once this multiple of it has been used.
+const DISPROVED_LIMIT_RATIO: f64 = 2.0;
 /// Below a true limit, the disk does not stall again for at least this long.
 const MIN_CALM_DURATION: Duration = Duration::from_millis(1500);
 /// If so many stalls in a row each occur at a lower rate, they have another cause.
@@ -140,6 +142,10 @@ impl AllowedRate {
         for index in count.saturating_sub(MAX_IDLE_WINDOW_COUNT)..count {
             let end_time = last_start + WINDOW * (index + 1);
             self.rate = self.compute_next_rate(growth, end_time);
+            let max_rate = self.peak.map_or(0.0, |(_, rate)| rate * DISPROVED_LIMIT_RATIO);
+            if self.measure_used_rate(end_time) > max_rate {
+                self.limit_deadline = Time(0);
+            }
             self.windows.push_back((end_time, self.total));
             if self.windows.len() > MEASURED_WINDOW_COUNT as usize + 1 {
                 self.windows.pop_front();

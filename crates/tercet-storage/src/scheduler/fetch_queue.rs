@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tercet_log::Time;
+use tercet_log::message::ReadClass;
 
 use super::DiskScheduler;
 
@@ -14,6 +15,9 @@ const MIN_READS_IN_FLIGHT: usize = 16;
 const TARGET_LATENCY: Duration = Duration::from_millis(2);
 /// The bound on a read's expected wait in the queue.
 const MAX_EXPECTED_WAIT: Duration = Duration::from_millis(25);
+/// The bound for slots that are loading, once reads are being refused. Each waiting read occupies a
+/// client's connection, and a longer queue would not serve more of them.
+const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(2);
 /// The disk's rate is the better of the last two such periods with a backlog. A stall of any length
 /// affects only one.
 const MEASUREMENT_PERIOD: Duration = Duration::from_millis(100);
@@ -22,8 +26,9 @@ const MEASUREMENT_LIFETIME: Duration = Duration::from_millis(250);
 
 /// Reads of type `T` that wait for the disk.
 pub struct FetchQueue<T> {
-    /// With their sizes.
-    waiting: VecDeque<(T, usize)>,
+    /// With their sizes. Those of the class `Demand` are in the first queue, and start first.
+    waiting: [VecDeque<(T, usize)>; 2],
+    is_overloaded: bool,
     in_flight_count: usize,
     max_in_flight_count: usize,
     min_latency: Duration,
@@ -40,7 +45,8 @@ pub struct FetchQueue<T> {
 impl<T> Default for FetchQueue<T> {
     fn default() -> Self {
         Self {
-            waiting: VecDeque::new(),
+            waiting: Default::default(),
+            is_overloaded: false,
             in_flight_count: 0,
             max_in_flight_count: MAX_READS_IN_FLIGHT / 4,
             min_latency: Duration::from_secs(1),
@@ -55,21 +61,23 @@ impl<T> Default for FetchQueue<T> {
 }
 
 impl<T> FetchQueue<T> {
-    pub fn push_read(&mut self, read: T, byte_count: usize) {
-        self.waiting.push_back((read, byte_count));
+    pub fn push_read(&mut self, read: T, class: ReadClass, byte_count: usize) {
+        self.waiting[usize::from(class != ReadClass::Demand)].push_back((read, byte_count));
     }
 
     /// Returns the next read to start. Call it until it returns `None`, after every change and
     /// after [`Self::get_retry_delay`].
     pub fn poll_read(&mut self, scheduler: &mut DiskScheduler, now: Time) -> Option<T> {
-        self.retry_delay = None;
+        (self.retry_delay, self.is_overloaded) = (None, scheduler.is_overloaded(now));
+        let queue = self.waiting.iter_mut().find(|queue| !queue.is_empty());
+        let has_waiting_reads = queue.is_some();
         if self.in_flight_count < self.max_in_flight_count
-            && let Some(&(_, byte_count)) = self.waiting.front()
+            && let Some(queue) = queue
         {
-            self.retry_delay = scheduler.poll_fetch_read(byte_count, now);
+            self.retry_delay = scheduler.poll_fetch_read(queue[0].1, now);
             if self.retry_delay.is_none() {
                 self.in_flight_count += 1;
-                return self.waiting.pop_front().map(|(read, _)| read);
+                return queue.pop_front().map(|(read, _)| read);
             }
         }
         let elapsed = now.duration_since(self.backlog_time);
@@ -79,10 +87,10 @@ impl<T> FetchQueue<T> {
             (self.period_duration, self.period_read_count) = (Duration::ZERO, 0);
             self.measured_rates = [f64::INFINITY; 2];
         }
-        if self.has_backlog || !self.waiting.is_empty() {
+        if self.has_backlog || has_waiting_reads {
             self.backlog_time = now;
         }
-        self.has_backlog = !self.waiting.is_empty();
+        self.has_backlog = has_waiting_reads;
         if self.has_backlog {
             let delay = self.retry_delay.unwrap_or_default();
             scheduler.read_limit.record_fetch_backlog(now + delay);
@@ -98,8 +106,13 @@ impl<T> FetchQueue<T> {
     /// Returns the newest read, if its expected wait exceeds the bound.
     pub fn poll_refusal(&mut self) -> Option<T> {
         let rate = self.measured_rates[0].max(self.measured_rates[1]);
-        let is_overloaded = self.waiting.len() as f64 > rate * MAX_EXPECTED_WAIT.as_secs_f64();
-        self.waiting.pop_back_if(|_| is_overloaded).map(|(read, _)| read)
+        let exceeds_wait = |count: usize, wait: Duration| count as f64 > rate * wait.as_secs_f64();
+        let [first, second] = &mut self.waiting;
+        let max_wait = if self.is_overloaded { MAX_OVERLOAD_WAIT } else { MAX_EXPECTED_WAIT };
+        let (first_count, total_count) = (first.len(), first.len() + second.len());
+        (second.pop_back_if(|_| exceeds_wait(total_count, max_wait)))
+            .or_else(|| first.pop_back_if(|_| exceeds_wait(first_count, MAX_EXPECTED_WAIT)))
+            .map(|(read, _)| read)
     }
 
     /// Releases the turn of a read from `poll_read` that was not started.

@@ -48,6 +48,8 @@ impl Throttle {
 struct Scenario<'a> {
     limits: [f64; 2],
     fetch_rate: f64,
+    /// Further fetches, for slots that are loading.
+    cold_fetch_rate: f64,
     /// Each with the size of its reads.
     flows: &'a [(Flow, usize)],
     append_rate: f64,
@@ -59,6 +61,7 @@ struct Scenario<'a> {
 const QUIET_SCENARIO: Scenario = Scenario {
     limits: CLOUD_VOLUME,
     fetch_rate: 0.0,
+    cold_fetch_rate: 0.0,
     flows: &[],
     append_rate: 0.0,
     noise_interval: Duration::MAX,
@@ -70,14 +73,17 @@ struct Results {
     /// By flow, its share of the limit that its reads reach first.
     shares: Vec<f64>,
     fetch_share: f64,
+    /// The time that a cold fetch waits, on average.
+    mean_cold_latency: Duration,
+    /// These are for the other fetches.
     refusal_count: u32,
-    /// Of the fetches that were served.
     late_percent: f64,
     max_latency: Duration,
 }
 
 fn run_scenario(scenario: &Scenario, seed: u64) -> Results {
-    let Scenario { limits, fetch_rate, flows, seconds, .. } = *scenario;
+    let Scenario { limits, cold_fetch_rate, flows, seconds, .. } = *scenario;
+    let fetch_rate = scenario.fetch_rate + cold_fetch_rate;
     let (mut scheduler, mut random) = (create_scheduler(), ChaCha8Rng::seed_from_u64(seed));
     scheduler.set_append_rate(scenario.append_rate);
     let mut disk = Throttle { limits, ..Throttle::default() };
@@ -86,28 +92,33 @@ fn run_scenario(scenario: &Scenario, seed: u64) -> Results {
     let get_share = |bytes| (1.0 / limits[0]).max(bytes as f64 / limits[1]) / seconds as f64;
     // The time at which each thread wakes up, and the start of its read.
     let mut threads = vec![(Time(0), None); flows.len() * THREADS_PER_FLOW];
-    let (mut fetch_time, mut latencies) = (Time(0), Vec::new());
+    let (mut fetch_time, mut latencies, mut cold_latencies) = (Time(0), Vec::new(), Vec::new());
     for now in (0..seconds * 1_000_000_000).step_by(TICK.as_nanos() as usize).map(Time) {
         if random.random_bool(TICK.div_duration_f64(scenario.noise_interval)) {
             disk.free_time = disk.free_time.max(now) + Duration::from_millis(20);
         }
         while fetch_rate > 0.0 && fetch_time <= now {
-            queue.push_read(now, KEY_BYTES);
+            let is_cold = cold_fetch_rate > 0.0 && random.random_bool(cold_fetch_rate / fetch_rate);
+            let class = if is_cold { ReadClass::Recovery } else { ReadClass::Demand };
+            queue.push_read((now, is_cold), class, KEY_BYTES);
             fetch_time =
                 fetch_time + Duration::from_secs_f64(-random.random::<f64>().ln() / fetch_rate);
         }
-        while let Some((arrival, start, _)) = in_flight.pop_front_if(|(_, _, end)| *end <= now) {
+        while let Some(((arrival, is_cold), start, _)) =
+            in_flight.pop_front_if(|(_, _, end)| *end <= now)
+        {
             queue.handle_completion(now.duration_since(start));
             scheduler.record_read(KEY_BYTES, now.duration_since(start), now);
+            let latencies = if is_cold { &mut cold_latencies } else { &mut latencies };
             latencies.push(now.duration_since(arrival));
             results.fetch_share += get_share(KEY_BYTES);
         }
         while let Some(arrival) = queue.poll_read(&mut scheduler, now) {
             in_flight.push_back((arrival, now, disk.submit_read(KEY_BYTES, now)));
         }
-        while queue.poll_refusal().is_some() {
+        while let Some((_, is_cold)) = queue.poll_refusal() {
             scheduler.record_refusal(now);
-            results.refusal_count += 1;
+            results.refusal_count += u32::from(!is_cold);
         }
         for (index, (wake_time, start_time)) in threads.iter_mut().enumerate() {
             let (flow, byte_count) = flows[index / THREADS_PER_FLOW];
@@ -124,6 +135,8 @@ fn run_scenario(scenario: &Scenario, seed: u64) -> Results {
             }
         }
     }
+    results.mean_cold_latency =
+        cold_latencies.iter().sum::<Duration>() / cold_latencies.len().max(1) as u32;
     let late_count = latencies.iter().filter(|latency| latency.as_millis() >= 50).count();
     results.late_percent = 100.0 * late_count as f64 / latencies.len().max(1) as f64;
     results.max_latency = latencies.into_iter().max().unwrap_or_default();
@@ -182,12 +195,18 @@ fn log_reads_and_compaction_keep_up_with_the_appends() {
 }
 
 #[test]
-fn fetches_beyond_the_limit_are_refused_and_the_others_are_not_late() {
+fn cold_fetches_beyond_the_limit_wait_briefly_and_spare_the_other_slots() {
     let (keys, scan) = (Flow::Keys(ReadClass::Recovery), Flow::Scan(ReadClass::Recovery));
     for (flow, min_shares) in [((keys, KEY_BYTES), [0.9, 0.0]), ((scan, SCAN_BYTES), [0.75, 0.4])] {
-        let scenario = Scenario { fetch_rate: 6000.0, flows: &[flow], ..QUIET_SCENARIO };
+        let scenario = Scenario {
+            fetch_rate: 200.0,
+            cold_fetch_rate: 6000.0,
+            flows: &[flow],
+            ..QUIET_SCENARIO
+        };
         let results = run_scenario(&scenario, 0);
-        assert!(results.late_percent < 1.0 && results.max_latency < Duration::from_millis(200));
+        assert!(results.late_percent < 0.5 && results.refusal_count == 0);
+        assert!(results.mean_cold_latency < Duration::from_millis(6));
         assert!(results.fetch_share > min_shares[0] && results.shares[0] > min_shares[1]);
     }
 }

@@ -166,7 +166,7 @@ fn run_fetches(mut disk: DiskModel, rate: f64, stall: Duration) -> FetchResults 
         }
         while offered_count < rate * now.0 as f64 / 1e9 {
             offered_count += 1.0;
-            queue.push_read(now, 4096);
+            queue.push_read(now, ReadClass::Demand, 4096);
         }
         while let Some((arrival, start, _)) = in_flight.pop_front_if(|(_, _, end)| *end <= now) {
             queue.handle_completion(now.duration_since(start));
@@ -252,7 +252,7 @@ fn run_mixed_load(
         }
         while offered_count < fetch_rate * now.0 as f64 / 1e9 {
             offered_count += 1.0;
-            queue.push_read((), 4096);
+            queue.push_read((), ReadClass::Demand, 4096);
         }
         while let Some((start, _)) = in_flight.pop_front_if(|(_, end)| *end <= now) {
             queue.handle_completion(now.duration_since(start));

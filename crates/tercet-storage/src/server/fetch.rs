@@ -137,11 +137,15 @@ impl FetchTask {
     }
 
     fn advance_fetch(&mut self, fetch_index: usize) {
-        let fetch = &mut self.fetches[fetch_index].fetch;
+        let PendingFetch { job, fetch } = &mut self.fetches[fetch_index];
+        let class = job.as_ref().map_or(ReadClass::Demand, |job| job.request.class);
         while let Some(read_id) = fetch.poll_read() {
             let (_, range) = fetch.get_read(read_id);
-            self.queue
-                .push_read(ReadId { fetch_index, read_id }, (range.end - range.start) as usize);
+            self.queue.push_read(
+                ReadId { fetch_index, read_id },
+                class,
+                (range.end - range.start) as usize,
+            );
         }
         if fetch.is_finished()
             && let PendingFetch { job: Some(job), fetch } = self.fetches.remove(fetch_index)

@@ -59,7 +59,7 @@ pub(super) fn compute_digest(server: &Server, slot: Slot) -> Option<SlotDigest> 
 /// Corrupt blocks are repaired through maintenance. Each node repairs only its own differing slots.
 pub(super) fn run_pass(server: &Server) -> tercet_engine::Result<()> {
     let engine = server.node.engine().with_step_pacer(create_pacer(server));
-    while engine.run_scrub_step(&mut |_| {})? {}
+    while engine.run_scrub_step()? {}
 
     let mut mismatch_count = 0;
     for (mut comparison, slots) in plan_comparisons(server, |_| true) {
