@@ -34,14 +34,12 @@ pub(crate) struct Confirmation {
 impl CommitDependency {
     #[inline]
     pub fn poll_commit(&self, waker: &Waker) -> Poll<Result<(), CommitError>> {
-        let commit = self.log.poll_commit(self.lsn, waker);
+        // The command has requested its renewal, which usually arrives first and need wake nobody.
+        ready!(self.log.poll_commit(self.lsn, waker))?;
         let Some(Confirmation { arrival, start_time, deadline_offset }) = self.confirmation else {
-            return commit;
+            return Poll::Ready(Ok(()));
         };
-        // The renewal overlaps the commit.
-        let renewal = self.log.poll_confirmation(arrival, start_time, waker);
-        ready!(commit)?;
-        ready!(renewal)?;
+        ready!(self.log.poll_confirmation(arrival, start_time, waker))?;
         let is_early =
             deadline_offset.is_some_and(|old| old.is_behind(self.log.get_clock_offset()));
         Poll::Ready(if is_early { Err(CommitError::EarlyDeadline) } else { Ok(()) })

@@ -27,6 +27,7 @@ use tokio::time::timeout;
 
 use super::batch_scheduler::is_send_scheduled;
 use super::capacity_gate::CapacityGate;
+use super::send_timer::{MessageKind, SendTimer};
 use super::staging::{BatchState, StagedBatch, Staging};
 use super::storage_time::STORAGE_CLOCKS;
 use super::{ClaimEvent, SlotLog, read_storage_time_ms, read_time};
@@ -47,6 +48,7 @@ pub(super) struct Appender {
     staging: Staging,
     event_loops: Arc<EventLoops>,
     flush_requested: CachePadded<Notify>,
+    send_timer: Arc<SendTimer>,
 }
 
 /// Copies of figures of the [`State`], which event loops read without its lock.
@@ -80,6 +82,7 @@ impl Appender {
     pub fn new(
         claim_events: mpsc::UnboundedSender<ClaimEvent>,
         event_loops: Arc<EventLoops>,
+        send_timer: Arc<SendTimer>,
     ) -> Self {
         let state = State {
             writer: Writer::default(),
@@ -103,6 +106,7 @@ impl Appender {
             staging,
             event_loops,
             flush_requested,
+            send_timer,
         }
     }
 
@@ -112,6 +116,10 @@ impl Appender {
 
     pub fn get_active_loop_count(&self) -> usize {
         self.event_loops.get_active_count()
+    }
+
+    pub fn is_link_loop_dedicated(&self) -> bool {
+        self.event_loops.is_link_loop_dedicated()
     }
 
     pub fn get_uncommitted_count(&self) -> usize {
@@ -150,15 +158,25 @@ impl Appender {
         if self.event_loops.is_link_loop_dedicated() {
             self.flush_requested.notify_one()
         } else {
-            self.send_staged_records()
+            self.send_messages_after(|state| state.append_staged_records(&self.staging))
+        }
+    }
+
+    /// Sends the records that the writer has deferred. Staged ones stay in their batch.
+    pub fn send_due_records(&self) {
+        let schedule = |state: &mut State| state.writer.schedule_due_records(read_time());
+        if self.event_loops.is_link_loop_dedicated() {
+            self.update_state(|state, _| schedule(state))
+        } else {
+            self.send_messages_after(schedule)
         }
     }
 
     /// Writes to the sockets from the calling thread, which saves waking the threads of the links.
-    fn send_staged_records(&self) {
+    fn send_messages_after(&self, operation: impl FnOnce(&mut State)) {
         let mut ready_links = SmallVec::<[_; 8]>::new();
         self.update_state(|state, _| {
-            state.append_staged_records(&self.staging);
+            operation(state);
             while let Some(node) = state.writer.poll_ready_node() {
                 if let Some(link) = state.links.get(&node) {
                     ready_links.push((node, link.sender.clone(), link.task.clone()));
@@ -248,6 +266,10 @@ impl Appender {
                 state.writer.set_min_boot_count(node, boot_count);
             }
         });
+    }
+
+    pub fn set_local(&self, node: NodeId, is_local: bool) {
+        self.state.lock().writer.set_local(node, is_local);
     }
 
     pub fn reserve_disk_space(&self, position: SlotProgress, length: usize) -> bool {
@@ -384,8 +406,12 @@ impl Appender {
         if state.writer.next_timeout() < state.scheduled_timeout {
             self.timeout_changed.notify_one();
         }
+        let send_time = state.writer.get_next_send_time();
         drop(state);
         wakers.into_iter().for_each(Waker::wake);
+        if let Some(time) = send_time {
+            self.send_timer.request_send(MessageKind::Records, time);
+        }
         result
     }
 }

@@ -1,8 +1,8 @@
-//! Decides when an event loop's staged records are sent.
+//! Decides when an event loop's staged records go to the writer, and sends what is due after a round.
 //!
-//! A batch costs system calls and wake-ups on four nodes, however few records it has. So records
-//! wait for others in two cases, in which the wait is a fraction of the latency that they have
-//! anyway: the loop is saturated, or many earlier records are uncommitted.
+//! The writer paces its own messages, so records usually go to it at once. They wait for others if
+//! the loop is saturated, or if passing them on wakes the dedicated loop. That wait is a fraction of
+//! the latency that they have anyway.
 //! `journal/performance-reactor.md` has the measurements.
 
 use std::cell::Cell;
@@ -11,8 +11,7 @@ use std::time::Duration;
 
 use tercet_log::Time;
 
-use super::appender::Appender;
-use super::read_time;
+use super::{Shared, read_time};
 
 /// The limits of the interval between the batches of a loop that has other work.
 const MIN_BUSY_INTERVAL: Duration = Duration::from_micros(200);
@@ -56,6 +55,8 @@ struct BatchStatus {
     /// An estimate for all event loops, since any of them sends the records of all.
     staged_count: usize,
     uncommitted_count: usize,
+    /// The dedicated loop passes the records to the writer.
+    needs_wake_up: bool,
 }
 
 #[derive(Default)]
@@ -79,9 +80,11 @@ impl Policy {
     fn find_next_round(&self, batch: BatchStatus, is_idle: bool) -> NextRound {
         let is_small = batch.staged_count * BATCHES_IN_FLIGHT + IGNORED_UNCOMMITTED_COUNT
             < batch.uncommitted_count;
-        if !is_idle && batch.age < self.get_busy_interval() {
+        if !batch.needs_wake_up && self.get_busy_interval() == MIN_BUSY_INTERVAL {
+            NextRound::NotNeeded
+        } else if !is_idle && batch.age < self.get_busy_interval() {
             NextRound::Immediately
-        } else if is_small && batch.age < SMALL_BATCH_TIMEOUT {
+        } else if batch.needs_wake_up && is_small && batch.age < SMALL_BATCH_TIMEOUT {
             NextRound::After(SMALL_BATCH_TIMEOUT - batch.age)
         } else {
             NextRound::NotNeeded
@@ -90,16 +93,16 @@ impl Policy {
 }
 
 pub(crate) struct BatchScheduler {
-    appender: Arc<Appender>,
+    shared: Arc<Shared>,
     policy: Policy,
     last_round_end: Time,
     idle_time: Duration,
 }
 
 impl BatchScheduler {
-    pub(super) fn new(appender: Arc<Appender>) -> Self {
+    pub(super) fn new(shared: Arc<Shared>) -> Self {
         let (policy, idle_time) = Default::default();
-        Self { appender, policy, last_round_end: read_time(), idle_time }
+        Self { shared, policy, last_round_end: read_time(), idle_time }
     }
 
     /// `has_slept` tells whether the last round left nothing to do.
@@ -112,28 +115,29 @@ impl BatchScheduler {
 
     /// `is_idle` tells whether this round had nothing to do.
     pub fn finish_round(&mut self, is_idle: bool) -> NextRound {
-        IS_IN_ROUND.set(false);
         let (now, idle_time) = (read_time(), std::mem::take(&mut self.idle_time));
         let elapsed = now.duration_since(std::mem::replace(&mut self.last_round_end, now));
         self.policy.record_round(idle_time, elapsed.saturating_sub(idle_time));
-        let Some((own_count, start_time)) = self.appender.inspect_own_batch() else {
-            return NextRound::NotNeeded;
-        };
-        let batch = BatchStatus {
-            age: now.duration_since(start_time),
-            staged_count: own_count * self.appender.get_active_loop_count(),
-            uncommitted_count: self.appender.get_uncommitted_count(),
-        };
-        let next_round = self.policy.find_next_round(batch, is_idle);
-        if next_round == NextRound::NotNeeded {
-            self.appender.request_flush();
-        }
-        next_round
+        let appender = &self.shared.appender;
+        let next_round = appender.inspect_own_batch().map(|(own_count, start_time)| {
+            let batch = BatchStatus {
+                age: now.duration_since(start_time),
+                staged_count: own_count * appender.get_active_loop_count(),
+                uncommitted_count: appender.get_uncommitted_count(),
+                needs_wake_up: appender.is_link_loop_dedicated(),
+            };
+            self.policy.find_next_round(batch, is_idle)
+        });
+        let is_batch_due = next_round == Some(NextRound::NotNeeded);
+        self.shared.send_due_messages(Duration::ZERO, is_batch_due, now);
+        IS_IN_ROUND.set(false);
+        self.shared.send_timer.update_expiry(now);
+        next_round.unwrap_or(NextRound::NotNeeded)
     }
 
     /// A time within which most records commit at the current load.
     pub fn estimate_commit_delay(&self) -> Duration {
-        let latency = self.appender.get_mean_commit_latency() * COMMIT_LATENCY_FACTOR;
+        let latency = self.shared.appender.get_mean_commit_latency() * COMMIT_LATENCY_FACTOR;
         self.policy.get_busy_interval() + latency.min(MAX_ESTIMATED_COMMIT_LATENCY)
     }
 }
@@ -142,8 +146,12 @@ impl BatchScheduler {
 mod tests {
     use super::*;
 
-    const NEW_BATCH: BatchStatus =
-        BatchStatus { age: Duration::ZERO, staged_count: 1, uncommitted_count: 0 };
+    const NEW_BATCH: BatchStatus = BatchStatus {
+        age: Duration::ZERO,
+        staged_count: 1,
+        uncommitted_count: 0,
+        needs_wake_up: true,
+    };
 
     fn create_policy(utilization_percent: u64) -> Policy {
         let mut policy = Policy::default();
@@ -166,9 +174,16 @@ mod tests {
     }
 
     #[test]
+    fn only_saturation_holds_a_batch_that_the_loop_passes_to_the_writer_itself() {
+        let batch = BatchStatus { uncommitted_count: 400, needs_wake_up: false, ..NEW_BATCH };
+        let actual = [85, 95].map(|percent| create_policy(percent).find_next_round(batch, false));
+        assert_eq!(actual, [NextRound::NotNeeded, NextRound::Immediately]);
+    }
+
+    #[test]
     fn many_uncommitted_records_delay_a_small_batch_until_the_timeout() {
         let find_next_round = |staged_count, age| {
-            let batch = BatchStatus { age, staged_count, uncommitted_count: 400 };
+            let batch = BatchStatus { age, staged_count, uncommitted_count: 400, ..NEW_BATCH };
             Policy::default().find_next_round(batch, true)
         };
         assert_eq!(find_next_round(1, Duration::ZERO), NextRound::After(SMALL_BATCH_TIMEOUT));

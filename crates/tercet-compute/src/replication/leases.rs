@@ -21,7 +21,8 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::appender::Appender;
-use super::confirmations::{ConfirmationSender, RoundTimer, RoundTrigger};
+use super::confirmations::{ConfirmationSender, RoundTrigger};
+use super::send_timer::SendTimer;
 use super::shared_lease::SharedLease;
 use super::storage_time::STORAGE_CLOCKS;
 use super::{SlotLog, read_clocks, read_time};
@@ -48,7 +49,6 @@ pub(super) struct State {
     pub holder: LeaseHolder,
     pub leases: BTreeMap<LeaseId, Arc<SharedLease>>,
     pub links: BTreeMap<NodeId, Link>,
-    pub round_timer: RoundTimer,
     misdated_lsns: BTreeMap<LeaseId, MisdatedLsns>,
 }
 
@@ -89,12 +89,13 @@ impl Link {
 }
 
 impl Leases {
-    pub fn new(read_mode: ReadMode, appender: Arc<Appender>) -> io::Result<Self> {
-        let (holder, round_timer) = (LeaseHolder::new(read_mode), RoundTimer::new()?);
+    pub fn new(read_mode: ReadMode, appender: Arc<Appender>, timer: Arc<SendTimer>) -> Self {
+        let holder = LeaseHolder::new(read_mode);
         let (leases, links, misdated_lsns) = Default::default();
-        let (renewal_trigger, round_trigger): (Arc<Notify>, Arc<RoundTrigger>) = Default::default();
+        let renewal_trigger = Arc::<Notify>::default();
+        let round_trigger = Arc::new(RoundTrigger::new(timer));
         let confirmed_time = holder.get_initial_status().confirmed_time;
-        Ok(Self {
+        Self {
             appender,
             is_suspended: AtomicBool::new(false),
             grant_count: AtomicU64::new(0),
@@ -107,8 +108,8 @@ impl Leases {
             ),
             renewal_trigger,
             round_trigger,
-            state: Mutex::new(State { holder, leases, links, round_timer, misdated_lsns }),
-        })
+            state: Mutex::new(State { holder, leases, links, misdated_lsns }),
+        }
     }
 
     /// Records whether `node` is in this node's zone.
@@ -212,7 +213,7 @@ impl Leases {
         self.latest_lease.take_waiters(&mut wakers);
         wakers.into_iter().for_each(Waker::wake);
         // No round is sent while renewals are suspended.
-        self.round_trigger.request_round();
+        self.round_trigger.request_round(read_time());
     }
 
     /// Serves one periodic connection until it fails.
@@ -308,7 +309,7 @@ impl Leases {
         let has_waiters = self.apply_grant(source, grant, &mut wakers)?;
         wakers.into_iter().for_each(Waker::wake);
         if has_waiters {
-            self.send_confirmation_round();
+            self.round_trigger.request_round(read_time());
         }
         Ok(())
     }

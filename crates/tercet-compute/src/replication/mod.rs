@@ -5,6 +5,7 @@ mod batch_scheduler;
 mod capacity_gate;
 mod confirmations;
 mod leases;
+mod send_timer;
 mod shared_lease;
 mod slot_log;
 mod staging;
@@ -36,6 +37,7 @@ pub(crate) use self::batch_scheduler::{BatchScheduler, NextRound};
 pub use self::capacity_gate::NoQuorum;
 use self::confirmations::CONFIRMATION_CONNECTION_VERSION;
 use self::leases::Leases;
+use self::send_timer::{MessageKind, SendTimer};
 pub use self::slot_log::{CommitError, Fenced, SlotLog};
 pub use self::storage_time::{read_storage_time_ms, read_timestamp_ms, track_controller_clocks};
 use crate::config::{self, ComputeConfig};
@@ -97,6 +99,7 @@ struct Shared {
     incarnation: Incarnation,
     appender: Arc<Appender>,
     leases: Arc<Leases>,
+    send_timer: Arc<SendTimer>,
 }
 
 /// Append and confirmation connections run on the first event loop, which saves wake-ups. Periodic
@@ -120,7 +123,9 @@ impl Replicator {
     ) -> std::io::Result<(Arc<Self>, mpsc::UnboundedReceiver<ClaimEvent>)> {
         let link_runtime = event_loops.get_link_runtime().clone();
         let (event_sender, event_receiver) = mpsc::unbounded_channel();
-        let appender = Arc::new(Appender::new(event_sender, event_loops.clone()));
+        let send_timer = Arc::new(SendTimer::new()?);
+        let appender =
+            Arc::new(Appender::new(event_sender, event_loops.clone(), send_timer.clone()));
         link_runtime.spawn(appender.clone().forward_records());
         tokio::spawn(appender.clone().run_timer());
         let lease_runtime = spawn_runtime("leases")?;
@@ -131,9 +136,12 @@ impl Replicator {
             }
             (config::ReadMode::Zone | config::ReadMode::Quorum, _) => ReadMode::Quorum,
         };
-        let leases = Arc::new(Leases::new(read_mode, appender.clone())?);
-        leases.spawn_round_task(&link_runtime)?;
-        let shared = Arc::new(Shared { network, node_id, incarnation, appender, leases });
+        let leases = Arc::new(Leases::new(read_mode, appender.clone(), send_timer.clone()));
+        let shared =
+            Arc::new(Shared { network, node_id, incarnation, appender, leases, send_timer });
+        let sender = shared.clone();
+        let send_due_messages = move |now| sender.send_due_messages(Duration::ZERO, false, now);
+        shared.send_timer.spawn_task(&link_runtime, send_due_messages)?;
         Ok((
             Arc::new(Self {
                 shared,
@@ -155,7 +163,9 @@ impl Replicator {
         for (node, boot_count) in boot_counts {
             // A connection can name a boot before the topology does.
             _ = self.shared.leases.record_boot_count(node, boot_count);
-            self.shared.leases.set_local(node, topology.storage_nodes[&node].zone == self.zone);
+            let is_local = topology.storage_nodes[&node].zone == self.zone;
+            self.shared.leases.set_local(node, is_local);
+            self.shared.appender.set_local(node, is_local);
         }
         let get_address = |&node| (node, topology.storage_nodes[&node].address.clone());
         let addresses = BTreeMap::from_iter(nodes.iter().map(get_address));
@@ -221,7 +231,7 @@ impl Replicator {
     }
 
     pub(crate) fn create_batch_scheduler(&self) -> BatchScheduler {
-        BatchScheduler::new(self.shared.appender.clone())
+        BatchScheduler::new(self.shared.clone())
     }
 
     /// Whether any claim's lease lasts until `arrival` by this node's clocks.
@@ -287,6 +297,20 @@ impl Replicator {
 }
 
 impl Shared {
+    /// Reads wait for the shorter time, so their renewals go first.
+    #[inline]
+    fn send_due_messages(&self, min_round_interval: Duration, is_batch_due: bool, now: Time) {
+        if self.send_timer.take_request(MessageKind::Confirmation, now) {
+            self.leases.send_confirmation_round(min_round_interval);
+        }
+        let has_due_records = self.send_timer.take_request(MessageKind::Records, now);
+        if is_batch_due {
+            self.appender.request_flush();
+        } else if has_due_records {
+            self.appender.send_due_records();
+        }
+    }
+
     /// One task per link, for the life of the process, so that its connections never overlap.
     async fn run_link(
         self: Arc<Self>,

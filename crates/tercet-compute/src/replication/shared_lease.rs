@@ -2,7 +2,7 @@
 
 use std::mem;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::task::{Poll, Waker};
 
@@ -108,14 +108,14 @@ impl SharedLease {
     pub fn request_confirmation(&self, arrival: Time) {
         let last_arrival_ns = &self.waiters.last_arrival_ns;
         if arrival.0 > last_arrival_ns.load(Relaxed) {
-            last_arrival_ns.fetch_max(arrival.0, Release);
-            self.round_trigger.request_round();
+            last_arrival_ns.fetch_max(arrival.0, SeqCst);
+            self.round_trigger.request_round(arrival);
         }
     }
 
     /// The arrival of the last request that waits for a confirmation.
     pub fn find_unconfirmed_arrival(&self) -> Option<Time> {
-        let arrival = Time(self.waiters.last_arrival_ns.load(Acquire));
+        let arrival = Time(self.waiters.last_arrival_ns.load(SeqCst));
         (arrival > Time(0) && self.needs_confirmation(arrival)).then_some(arrival)
     }
 
@@ -210,9 +210,11 @@ impl SharedLease {
 mod tests {
     use super::*;
     use crate::replication::read_clocks;
+    use crate::replication::send_timer::SendTimer;
 
     fn create_lease() -> SharedLease {
-        SharedLease::new(Time(0), Vec::new(), Arc::default())
+        let trigger = RoundTrigger::new(SendTimer::new().unwrap().into());
+        SharedLease::new(Time(0), Vec::new(), trigger.into())
     }
 
     #[test]

@@ -12,8 +12,8 @@ use crate::{NodeId, QUORUM_SIZE, Time};
 pub const CONFIRMATION_INTERVAL: Duration = Duration::from_micros(200);
 /// Rounds may be this far ahead of the pace, so that occasional reads do not wait for it.
 const MAX_PACE_ADVANCE: Duration = CONFIRMATION_INTERVAL.saturating_mul(2);
-/// The next read usually starts a round that is due, so a timer for it may be this late.
-const TIMER_SLACK: Duration = Duration::from_micros(150);
+/// A longer difference between round trips may be that of one late answer.
+const MAX_LEAD: Duration = Duration::from_millis(2);
 /// A late replica gets a renewal this often, because TCP retransmits a lost packet when a later
 /// one arrives, and otherwise only after 200 ms.
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(10);
@@ -68,13 +68,17 @@ impl LeaseHolder {
         if round.targets.is_empty() {
             return round;
         }
-        let delay = self.pace_time.duration_since(now + MAX_PACE_ADVANCE);
-        if !delay.is_zero() {
-            let next_poll_time = Some(now + delay + TIMER_SLACK);
+        if now < self.get_earliest_round_time() {
+            let next_poll_time = Some(self.get_earliest_round_time());
             return ConfirmationRound { targets: Vec::new(), next_poll_time };
         }
         self.pace_time = self.pace_time.max(now) + CONFIRMATION_INTERVAL;
         round
+    }
+
+    /// Until this time a round has no targets, so a driver need not poll.
+    pub fn get_earliest_round_time(&self) -> Time {
+        Time(self.pace_time.0.saturating_sub(MAX_PACE_ADVANCE.as_nanos() as u64))
     }
 
     fn select_targets(
@@ -95,17 +99,27 @@ impl LeaseHolder {
         let candidates = candidates.iter().flatten();
         let is_local_sufficient = lease.has_clock_agreement
             && candidates.clone().any(|candidate| candidate.is_local && !candidate.is_late);
+        let slowest = candidates.clone().nth(QUORUM_SIZE - 1).filter(|_| !is_local_sufficient);
+        let quorum_round_trip = slowest.map_or(Duration::ZERO, |candidate| candidate.round_trip);
         for (rank, candidate) in candidates.enumerate() {
             let is_selected = match candidate.is_late {
                 true => now >= candidate.last_send_time + PROBE_INTERVAL,
                 // The local replica is always asked, so that it is used again as soon as it can be.
                 false => candidate.is_local || (!is_local_sufficient && rank < QUORUM_SIZE),
             };
-            if is_selected && candidate.needs_renewal && !round.targets.contains(&candidate.target)
+            // A nearer replica can be asked less often, and still answer before the other one.
+            let lead = quorum_round_trip.saturating_sub(candidate.round_trip);
+            let send_time = candidate.last_send_time + lead.min(MAX_LEAD) / 2;
+            let is_deferred = candidate.needs_renewal && now < send_time;
+            if is_selected
+                && candidate.needs_renewal
+                && !is_deferred
+                && !round.targets.contains(&candidate.target)
             {
                 round.targets.push(candidate.target);
             }
             let poll_time = match candidate.is_late {
+                false if is_selected && is_deferred => send_time,
                 true if candidate.needs_renewal && !is_selected => {
                     candidate.last_send_time + PROBE_INTERVAL
                 }

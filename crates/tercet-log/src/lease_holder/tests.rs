@@ -219,6 +219,28 @@ fn reads_use_the_fewest_replicas_and_replace_a_late_one() {
 }
 
 #[test]
+fn quorum_reads_ask_the_local_replica_less_often_and_are_no_slower() {
+    let mut owner = Owner::start_renewing(ReadMode::Quorum);
+    let (mut grants, mut counts, mut arrivals) = (BTreeMap::new(), [0; 3], Vec::new());
+    for time in (110_000..130_000).step_by(10) {
+        for ((_, node), grant) in grants.extract_if(..=(time, NODES[2]), |_, _| true) {
+            owner.receive_grant(node, &grant, time);
+        }
+        arrivals.retain(|&arrival| !owner.get_status().confirms(make_time(arrival)));
+        let max_latency = ROUND_TRIPS[1] + CONFIRMATION_INTERVAL.as_micros() as u64;
+        assert!(arrivals.iter().all(|arrival| time - arrival <= max_latency), "at {time}");
+        arrivals.push(time - 1);
+        owner.holder.request_confirmation(owner.id, make_time(time - 1));
+        for (node, _) in owner.holder.poll_confirmation_round(make_time(time)).targets {
+            let index = node.0 as usize - 1;
+            grants.insert((time + ROUND_TRIPS[index], node), owner.request_grant(node, time));
+            counts[index] += 1;
+        }
+    }
+    assert!(counts[0] <= 35 && counts[1] >= 100 && counts[2] == 0, "{counts:?}");
+}
+
+#[test]
 fn rounds_keep_their_pace_however_often_reads_arrive() {
     let mut owner = Owner::start_renewing(ZONE_MODE);
     let mut round_count = 0;

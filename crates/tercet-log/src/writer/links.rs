@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::outbox::{Entry, Outbox};
-use crate::{DiskMark, NodeId, REPLICA_COUNT, Slot};
+use crate::{DiskMark, NodeId, REPLICA_COUNT, Slot, Time};
 
 /// The replicas on which a slot is attached.
 pub(super) type Recipients = [Option<NodeId>; REPLICA_COUNT];
@@ -23,6 +23,10 @@ pub(super) struct Link {
     pub record_limit: Option<u64>,
     /// The driver has been told to send, and has not emptied the outbox yet.
     pub is_scheduled: bool,
+    /// When [`super::pacing`] last told the driver to send.
+    pub send_time: Time,
+    /// The node is in the owner's zone.
+    pub is_local: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -45,6 +49,25 @@ impl Links {
         let link = self.get_mut(node);
         if link.outbox.is_some() && !std::mem::replace(&mut link.is_scheduled, true) {
             self.ready_nodes.push(node);
+        }
+    }
+
+    /// Queues records without telling the driver, which [`Self::schedule_records`] does.
+    #[inline]
+    pub fn defer_records(&mut self, recipients: Recipients, create_entry: impl Fn() -> Entry) {
+        for node in recipients.into_iter().flatten() {
+            if let Some(outbox) = &mut self.get_mut(node).outbox {
+                outbox.push(create_entry());
+            }
+        }
+    }
+
+    /// Does nothing if the records have left with another message.
+    pub fn schedule_records(&mut self, node: NodeId, now: Time) {
+        let link = self.get_mut(node);
+        if link.outbox.as_ref().is_some_and(Outbox::has_records) {
+            link.send_time = now;
+            self.schedule_link(node);
         }
     }
 

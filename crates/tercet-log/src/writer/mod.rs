@@ -8,6 +8,7 @@ mod bulk_queues;
 mod delivery;
 mod links;
 mod outbox;
+mod pacing;
 mod progress;
 mod replica_set;
 mod slot;
@@ -108,7 +109,8 @@ pub enum Event {
 /// The writer of all slots of one compute incarnation.
 ///
 /// After any call, the driver drains [`Self::poll_event`], [`Self::poll_ready_node`] and
-/// [`Self::poll_capacity_change`], and calls [`Self::handle_timeout`] at [`Self::next_timeout`]. It sends `Hello` itself.
+/// [`Self::poll_capacity_change`]. It calls [`Self::handle_timeout`] at [`Self::next_timeout`], and
+/// [`Self::schedule_due_records`] at [`Self::get_next_send_time`]. It sends `Hello` itself.
 #[derive(Clone, Debug, Default)]
 pub struct Writer {
     slots: SlotWriters,
@@ -128,6 +130,7 @@ pub struct Writer {
     /// The position and length of each large record that may be uncommitted.
     space_reservations: Vec<(SlotProgress, usize)>,
     next_tick: Time,
+    next_send_time: Option<Time>,
     commit_latency: Option<Duration>,
     protocol_error_count: u64,
 }
@@ -238,15 +241,16 @@ impl Writer {
                 }
                 let record = records.0.slice(range.clone());
                 set.update_slot(writer, |writer| writer.push_record(lsn, record));
+                set.has_deferred_records = [true; REPLICA_COUNT];
                 recipients = writer.get_recipients();
                 self.uncommitted_bytes += range.len();
             }
             if recipients != run_recipients || range.end - run_start > FRAGMENT_LENGTH {
-                self.links.broadcast(run_recipients, || create_entry(run_start, range.start));
+                self.links.defer_records(run_recipients, || create_entry(run_start, range.start));
                 (run_start, run_recipients) = (range.start, recipients);
             }
         }
-        self.links.broadcast(run_recipients, || create_entry(run_start, records.0.len()));
+        self.links.defer_records(run_recipients, || create_entry(run_start, records.0.len()));
         self.update_replica_sets(now);
     }
 

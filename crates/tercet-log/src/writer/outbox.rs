@@ -66,6 +66,10 @@ impl Outbox {
         self.main_queue.is_empty() && self.bulk_queues.is_empty()
     }
 
+    pub fn has_records(&self) -> bool {
+        self.main_record_bytes > 0 || !self.bulk_queues.is_empty()
+    }
+
     pub fn has_fragments(&self, slot: Slot) -> bool {
         self.bulk_queues.contains(slot)
     }

@@ -52,6 +52,7 @@ impl Writer {
                 self.capacity_changes.insert(set.key, set.capacity);
             }
         }
+        self.schedule_due_records(now);
     }
 
     fn trim_append_times(&mut self, index: u32, now: Time) {
@@ -75,6 +76,7 @@ impl Writer {
                 None => {}
             }
             set.append_times.pop_front();
+            set.trimmed_append_count += 1;
             self.pending_append_count -= 1;
         }
     }

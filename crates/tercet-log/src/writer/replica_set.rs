@@ -45,11 +45,17 @@ pub(super) struct ReplicaSet {
     pub key: ReplicaSetKey,
     /// Appends in time order, from the oldest one that is uncommitted and not isolated.
     pub append_times: VecDeque<(SlotProgress, Time)>,
+    /// The number of appends that have been removed from `append_times`.
+    pub trimmed_append_count: usize,
+    /// For each member of `key`, the number of appends before its last send.
+    pub sent_append_counts: [usize; REPLICA_COUNT],
     /// The latency of the last commit.
     pub latency: Duration,
     /// The last time at which a record committed or moved, or the set was not congested.
     pub progress_time: Time,
     pub capacity: Capacity,
+    /// For each member of `key`, whether records wait for [`super::pacing`] to send them.
+    pub has_deferred_records: [bool; REPLICA_COUNT],
     /// The set is in the writer's list of sets to update.
     pub is_changed: bool,
     window_bytes: usize,

@@ -44,7 +44,9 @@ impl ComputeProcess {
         for &node in &nodes {
             self.writer.set_min_boot_count(node, self.session.topology.get_min_boot_count(node));
             let zone = &self.session.topology.storage_nodes[&node].zone;
-            self.lease_holder.set_local(node, zone == ZONE_NAMES[context.hosts[self.host].zone]);
+            let is_local = zone == ZONE_NAMES[context.hosts[self.host].zone];
+            self.lease_holder.set_local(node, is_local);
+            self.writer.set_local(node, is_local);
         }
         if nodes.len() > self.links.len() {
             for node in nodes {
@@ -159,6 +161,7 @@ impl ComputeProcess {
     }
 
     pub(super) fn send_messages(&mut self, context: &mut Context) {
+        self.writer.schedule_due_records(context.read_clock(self.host));
         while let Some(node) = self.writer.poll_ready_node() {
             while let Some(message) = self.writer.poll_message(node) {
                 if let WriterMessage::Attach(attachments) = &message {

@@ -258,9 +258,9 @@ impl ComputeProcess {
         }
         self.send_messages(context);
         let deadline = self.writer.next_timeout().min(self.get_lifecycle().next_timeout());
-        let deadline = self.fetcher.next_timeout().map_or(deadline, |time| time.min(deadline));
         let poll_time = self.confirm_reads(context);
-        context.set_deadline(self.host, poll_time.map_or(deadline, |time| time.min(deadline)));
+        let times = [self.fetcher.next_timeout(), self.writer.get_next_send_time(), poll_time];
+        context.set_deadline(self.host, times.into_iter().flatten().fold(deadline, Time::min));
     }
 
     fn get_lifecycle(&mut self) -> &mut Lifecycle {

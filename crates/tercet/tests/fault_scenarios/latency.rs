@@ -18,8 +18,23 @@ fn check_latency(name: &str, latency_ms: f64, limit_ms: f64) -> Result<(), Strin
     if latency_ms < limit_ms { Ok(()) } else { Err(format!("{name} is {latency_ms} ms")) }
 }
 
+/// The round trip is far above the delays of a busy machine. Writes and quorum reads show that it applies.
 #[test]
 fn reads_take_less_than_a_round_trip_between_zones() {
+    const ROUND_TRIP_MS: f64 = 60.0;
+    for (read_mode, expected) in [("zone", [false, true]), ("quorum", [true, true])] {
+        let flags = format!(
+            "--zone-round-trip {ROUND_TRIP_MS}ms --rate 500 --connections 150 --env TERCET_READ_MODE={read_mode}"
+        );
+        let summary = run_game(&flags).summary;
+        let medians_ms = [summary.read.p50_ms, summary.write.p50_ms];
+        let actual = medians_ms.map(|median_ms| median_ms >= ROUND_TRIP_MS);
+        assert_eq!(actual, expected, "{read_mode} mode has the medians {medians_ms:?} ms");
+    }
+}
+
+#[test]
+fn read_p99_is_below_a_millisecond() {
     let report = run_game("--zone-round-trip 1ms");
     KnownLimits { target: 1.0, hard_limit: 250.0 }
         .check_value("read p99 in ms", report.summary.read.p99_ms);

@@ -1,4 +1,5 @@
 mod flow_control;
+mod pacing;
 mod witnesses;
 
 use std::iter::from_fn;

@@ -1,0 +1,61 @@
+# Fewer messages and timers between compute and storage nodes
+
+## Problem
+
+At 25,000 operations per second and node, `game` cost 72 µs of server CPU time per operation. Each node sent 10,600 append messages and 4,900
+confirmations a second, and set a timer 2,600 times. That kept one event loop near 80% utilization, where the node spreads over two, which costs more again.
+
+## Design
+
+**Appends.** While the records of a replica's last message are uncommitted, later ones wait for up to 0.8 ms. The two remote replicas take turns,
+so a record waits at most 0.4 ms for the first of them. The local replica's longer wait is hidden by the round trip between zones.
+
+- A single client, and a node with few writes, never wait.
+- No rule detects a late replica. If one stalls, the other two have each record within 0.8 ms.
+- No replica lags by more than that, so fetches, followers and takeovers see what they saw before.
+
+**One timer** serves appends and confirmations. An event loop sends what is due at the end of each round, so after 64 such sends in a row the timer
+is set 1 ms late instead of 0.15 ms, so it expires at most 1,000 times a second.
+
+**Quorum reads** ask the local replica only as often as half of its lead over the remote one requires.
+
+## What each change gains
+
+The reference cluster at 150,000 operations per second, with 50,000 players, 1 ms between zones, pinned threads and runs of 5 s, on a machine that ran
+nothing else (steal under 0.5%). Figures are medians of three or four alternating runs, in ms and µs. A WAL write took 0.48 to 0.74 ms, varying between runs.
+
+| Zone mode | Read p50; p99 | Write p50; p99 | CPU (range) | Event loops | Lease thread | Append thread |
+|---|---|---|---|---|---|---|
+| Before (cd7ea820) | 0.42; 0.80 | 2.25; 3.24 | 72 (71-75) | 48 | 8.3 | 11.8 |
+| The late timer alone | 0.42; 0.94 | 2.24; 3.38 | 65 (64-67) | 41 | 8.4 | 11.6 |
+| Paced appends alone | 0.41; 0.82 | 2.62; 3.74 | 67 (67-68) | 44 | 8.3 | 10.3 |
+| **Kept:** both | 0.38; 0.80 | 2.47; 3.63 | 59 (56-63) | 36 | 8.2 | 10.8 |
+| Both, without turns | 0.39; 0.87 | 2.73; 4.25 | 62 (61-62) | 38 | 8.2 | 10.6 |
+| Both, with an interval of 1.2 ms | 0.38; 0.79 | 2.61; 3.69 | 59 (58-59) | 36 | 8.2 | 10.6 |
+| Both, with 2 ms | 0.38; 0.81 | 2.83; 4.29 | 57 (54-59) | 36 | 8.3 | 9.4 |
+| Both, and a confirmation every 300 µs instead of 200 | 0.44; 0.84 | 2.45; 3.63 | 55 (52-58) | 35 | 6.1 | 10.8 |
+| Both, and the loop sleeps until the grant arrives | 0.41; 0.95 | 2.67; 3.87 | 57 (56-59) | 34 | 8.1 | 10.8 |
+| Both, and a WAL write every 0.9 ms at most | 0.38; 0.83 | 2.56; 3.66 | 59 (59-60) | 39 | 8.3 | 9.8 |
+| Both, with `--compute-threads 1` | 0.36; 1.06 | 2.53; 3.65 | 54 (54-54) | 30 | 8.2 | 11.0 |
+| Both, in lease mode | 0.08; 0.21 | 2.37; 3.63 | 42 (42-44) | 27 | 0.2 | 10.7 |
+
+| Quorum mode, with both | Read p50; p99 | CPU | Lease thread |
+|---|---|---|---|
+| Every round goes to both replicas | 1.46; 2.10 | 68 | 11.5 |
+| **Kept:** the local one is asked less often | 1.43; 1.87 | 64 | 8.7 |
+
+| Data in memory, 0.39 ms per WAL write | Read p50; p99 | Write p50; p99 | CPU |
+|---|---|---|---|
+| Before | 0.41; 0.94 | 1.94; 2.65 | 70 |
+| The late timer alone | 0.40; 0.93 | 1.90; 2.67 | 63 |
+| Both | 0.37; 0.95 | 2.11; 2.83 | 56 |
+
+**The trade-off.** Pacing adds 0.2 ms to a write under load. It saves 6 µs per operation, nearly half of the packets between nodes, and 0.04 ms for each read,
+and reads are four fifths of the operations.
+
+## Wrong guesses
+
+- Timers looked cheap. On this virtual machine, setting one and its expiry each leave the guest, and 3,000 a second cost 8 µs per operation.
+- Fewer messages were expected to mean fewer WAL writes. A storage node has three owners, whose messages do not coincide, so its WAL writes stayed at about 1,400 a second.
+  With one compute node on three storage nodes they halve, which is why prototypes on that layout promised more.
+- Fewer WAL writes were expected to make each one faster on the shared disk. At 900 a second instead of 1,400 they took as long.
