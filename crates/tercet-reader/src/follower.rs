@@ -27,6 +27,8 @@ use crate::{Positions, RoundOptions, Source};
 
 /// The resolution of [`Batch::complete_time`]. A probe costs each storage node a look at each slot.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// The least time between two responses of a replica.
+const FOLLOW_INTERVAL_MS: u8 = 10;
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Dropping it ends the reads.
@@ -125,7 +127,11 @@ impl Following {
             starts_by_node.entry(node).or_default().push((slot, lsn + 1));
         }
         let start_read = |(node, starts)| {
-            self.source.start_read(topology, node, ReadOperation::FollowLog { starts })
+            self.source.start_read(
+                topology,
+                node,
+                ReadOperation::FollowLog { starts, interval_ms: FOLLOW_INTERVAL_MS },
+            )
         };
         try_join_all(starts_by_node.into_iter().map(start_read)).await
     }

@@ -4,7 +4,7 @@
 //! snapshot's LSN. Until then its keys are unknown, and their updates are skipped. While a snapshot
 //! is being read, the table stops at a barrier that the snapshot cannot precede.
 //!
-//! Receiving records never waits for applying them: a follower that stops reading during a burst of
+//! Receiving records never waits for a backlog to be applied: a follower that stops reading during a burst of
 //! writes finds its records folded, and must load everything again.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tercet_data::effect::{EffectClass, decode_effects};
 use tercet_data::{LoadedKey, LoadedSegment, Residency, SlotTable};
 use tercet_log::{LogPosition, Lsn, Record, RecordKind};
@@ -22,6 +22,9 @@ use crate::memory::Reservation;
 
 /// A table can apply this many bytes of records while clients wait.
 const MAX_BACKLOG_BYTES: u64 = 4 << 20;
+
+/// The stream that receives a table's records applies up to this many bytes of them itself.
+const MAX_INLINE_BYTES: u64 = 64 << 10;
 
 /// Keeps the table from advancing past `min_lsn`, until it is dropped.
 pub(crate) struct Barrier {
@@ -176,6 +179,14 @@ impl Follower {
         self.update_state(|_| {})
     }
 
+    /// Like [`Self::apply_records`], but does nothing if that could take long.
+    pub fn try_apply_records(&self) -> Result<(), Diverged> {
+        match self.state.try_lock().filter(|_| self.record_memory.get_bytes() <= MAX_INLINE_BYTES) {
+            Some(guard) => self.update_locked_state(guard, |_| {}),
+            None => Ok(()),
+        }
+    }
+
     /// The caller holds the barrier that it set before the read.
     pub fn add_snapshot(&self, snapshot: Snapshot) -> Result<(), Diverged> {
         self.update_state(|state| {
@@ -246,7 +257,14 @@ impl Follower {
     }
 
     fn update_state(&self, update: impl FnOnce(&mut State)) -> Result<(), Diverged> {
-        let mut guard = self.state.lock();
+        self.update_locked_state(self.state.lock(), update)
+    }
+
+    fn update_locked_state(
+        &self,
+        mut guard: MutexGuard<'_, Option<State>>,
+        update: impl FnOnce(&mut State),
+    ) -> Result<(), Diverged> {
         let state = guard.as_mut().ok_or(Diverged)?;
         update(state);
         state.install_due_snapshots();
@@ -419,7 +437,8 @@ mod tests {
                     3 if random.random_ratio(1, 4) => {
                         follower.drop_cold_keys(&[get_prefix(KEYS[index])]).unwrap();
                     }
-                    4 | 5 => follower.apply_records().unwrap(),
+                    4 => follower.apply_records().unwrap(),
+                    5 => follower.try_apply_records().unwrap(),
                     // Includes gaps and repetitions.
                     _ => {
                         let batch = records.iter().skip(random.random_range(0..records.len()));

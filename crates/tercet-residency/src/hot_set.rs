@@ -8,9 +8,15 @@ use tercet_log::message::HotKeyList;
 
 /// A key that has been idle for longer is cold, however much memory there is.
 const MAX_IDLE_SECONDS: u64 = 300;
-/// A key that is not in the last list counts as this many times more idle. Each change of the list
-/// costs the successor a disk read, so keys at the limit must not take turns.
-const NEWCOMER_FACTOR: u64 = 4;
+/// A new key displaces only a listed one that has been idle for this much longer. Each change costs the
+/// successor a disk read, and under a skewed load most recently used keys are not used again soon.
+const MAX_HOLD_SECONDS: u64 = 60;
+/// A short list has a shorter hold, in which it could be read again at this rate.
+const MIN_CHANGES_PER_SECOND: u64 = 100;
+/// A miss costs one disk read whatever the key's size, so keys above this size rank lower in proportion.
+const MIN_RANKED_BYTES: f32 = 4096.0;
+/// The resolution of the ranks, which are logarithmic.
+const RANKS_PER_DOUBLING: f32 = 2048.0;
 /// Bounds the size of the lists, and of the candidates to twice as much.
 const MAX_KEY_COUNT: usize = 4 << 20;
 
@@ -28,11 +34,14 @@ pub(crate) struct HotSetBuilder {
     candidates: Vec<Candidate>,
     /// Candidates of a higher rank are known not to fit.
     max_rank: u16,
+    hold_seconds: u64,
 }
 
 impl HotSetBuilder {
-    pub fn new() -> Self {
-        Self { candidates: Vec::new(), max_rank: u16::MAX }
+    /// `old_key_count` is the length of all of the last lists.
+    pub fn new(old_key_count: usize) -> Self {
+        let hold_seconds = (old_key_count as u64 / MIN_CHANGES_PER_SECOND).min(MAX_HOLD_SECONDS);
+        Self { candidates: Vec::new(), max_rank: u16::MAX, hold_seconds }
     }
 
     /// `old_prefixes` is the slot's last list. A key that was used only once, as by a bulk load, is
@@ -48,12 +57,16 @@ impl HotSetBuilder {
             return;
         }
         let hash_prefix = get_hash_prefix();
-        let factor = match old_prefixes.binary_search(&hash_prefix) {
-            Ok(_) => 1,
-            Err(_) if key_use.is_reused => NEWCOMER_FACTOR,
+        let idle_seconds = match old_prefixes.binary_search(&hash_prefix) {
+            Ok(_) => key_use.idle_seconds,
+            Err(_) if key_use.is_reused => key_use.idle_seconds + self.hold_seconds,
             Err(_) => return,
         };
-        let rank = ((key_use.idle_seconds + 1) * factor) as u16;
+        // The hash orders equally idle keys, so that no slot is preferred.
+        let age =
+            (idle_seconds + self.hold_seconds + 1) as f32 + f32::from(hash_prefix as u8) / 256.0;
+        let size_factor = (key_use.memory_bytes as f32 / MIN_RANKED_BYTES).max(1.0);
+        let rank = ((age * size_factor).log2() * RANKS_PER_DOUBLING) as u16;
         let memory_bytes = key_use.memory_bytes.try_into().unwrap_or(u32::MAX);
         let candidate = Candidate { slot, rank, hash_prefix, memory_bytes };
         self.candidates.extend((rank <= self.max_rank).then_some(candidate));
@@ -67,7 +80,8 @@ impl HotSetBuilder {
     }
 
     fn retain_hottest(&mut self, max_bytes: u64) {
-        let mut totals = vec![(0, 0); ((MAX_IDLE_SECONDS + 1) * NEWCOMER_FACTOR + 1) as usize];
+        let ranks = self.candidates.iter().map(|candidate| usize::from(candidate.rank));
+        let mut totals = vec![(0, 0); ranks.max().map_or(0, |rank| rank + 1)];
         for candidate in &self.candidates {
             let (count, bytes) = &mut totals[usize::from(candidate.rank)];
             (*count, *bytes) = (*count + 1, *bytes + u64::from(candidate.memory_bytes));
@@ -116,7 +130,7 @@ mod tests {
         uses: impl IntoIterator<Item = (u64, bool)>,
         max_bytes: u64,
     ) -> Vec<u32> {
-        let mut builder = HotSetBuilder::new();
+        let mut builder = HotSetBuilder::new(old_prefixes.len());
         for (index, (idle_seconds, is_reused)) in (0..).zip(uses) {
             let key_use = KeyUse { key: b"", memory_bytes: 1, idle_seconds, is_reused };
             builder.add_key(0, old_prefixes, key_use, || index);
@@ -162,6 +176,39 @@ mod tests {
             }
         }
         // By recency alone, about 2,000 keys would change each time.
-        assert!(change_count < 1000, "{change_count} of 5000 keys changed");
+        assert!(change_count < 100, "{change_count} of 5000 keys changed");
+    }
+
+    #[test]
+    fn key_that_has_been_idle_for_over_a_minute_is_displaced() {
+        let old_prefixes = Vec::from_iter(0..10_000);
+        let uses = [(61, 5000), (59, 5000), (0, 10_000)];
+        let uses =
+            uses.into_iter().flat_map(|(idle_seconds, count)| vec![(idle_seconds, true); count]);
+        let prefixes = select_keys(&old_prefixes, uses, 10_000);
+        assert_eq!((&prefixes[..5000], prefixes.len()), (&old_prefixes[5000..], 10_000));
+    }
+
+    #[test]
+    fn large_keys_are_omitted_first() {
+        let mut builder = HotSetBuilder::new(10_000);
+        for (index, (memory_bytes, idle_seconds)) in
+            (0..).zip([(40_000, 0), (20_000, 10), (300, 30), (4000, 30), (20_000, 300)])
+        {
+            let key_use = KeyUse { key: b"", memory_bytes, idle_seconds, is_reused: true };
+            builder.add_key(0, &[0, 1, 2, 3, 4], key_use, || index);
+        }
+        assert_eq!(builder.finish(45_000)[&0].hash_prefixes, [1, 2, 3]);
+    }
+
+    #[test]
+    fn equally_idle_keys_are_selected_from_all_slots() {
+        let mut builder = HotSetBuilder::new(0);
+        for index in 0..2560 {
+            let key_use = KeyUse { key: b"", memory_bytes: 1, idle_seconds: 0, is_reused: true };
+            builder.add_key((index / 256) as Slot, &[], key_use, || index);
+        }
+        let lengths = builder.finish(1280).into_values().map(|list| list.hash_prefixes.len());
+        assert_eq!(Vec::from_iter(lengths), [128; 10]);
     }
 }

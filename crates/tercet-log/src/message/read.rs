@@ -88,8 +88,8 @@ pub enum ReadOperation {
     ReadRangeDigests { positions: Vec<(Slot, LogPosition, HashRange)>, max_key_bytes: Option<u64> },
     /// Like `ReadLog` with `committed_only`, but then it goes on sending records as they commit. A slot gets
     /// `LogEnd` once it has caught up, and may get more. `Failed` ends a slot, and the last one the request.
-    /// Needs `FOLLOW_LOG_VERSION`.
-    FollowLog { starts: Vec<(Slot, Lsn)> },
+    /// Records are gathered for `interval_ms`, which saves wake-ups. Needs `FOLLOW_LOG_VERSION`.
+    FollowLog { starts: Vec<(Slot, Lsn)>, interval_ms: u8 },
 }
 
 /// The keys of a slot that its owner has used recently. It is a hint, and says nothing about

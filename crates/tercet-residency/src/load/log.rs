@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{AbortHandle, Abortable, Pending, Shared, abortable, pending, select};
 use tercet_log::message::{ReadClass, ReadError, ReadItem, ReadOperation};
-use tercet_log::{LogPosition, Lsn, REPLICA_COUNT, Slot};
+use tercet_log::{LogPosition, Lsn, REPLICA_COUNT, RecordBatch, Slot};
 
 use super::{Destination, Host, HotKeySelection, ItemStream, Report, Run, StreamRequest, Work};
 use crate::Priority;
@@ -19,6 +21,9 @@ use crate::follower::Follower;
 /// Clients wait for a catch-up, so it leaves a silent replica early.
 const CATCH_UP_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// A claim reads the last records itself, so a stream can deliver them in few, large batches.
+const FOLLOW_INTERVAL_MS: u8 = 100;
+
 type Followed = BTreeMap<Slot, Arc<Destination>>;
 
 /// The demand for a stream of records, which lasts until its guard is dropped.
@@ -26,15 +31,20 @@ type Followed = BTreeMap<Slot, Arc<Destination>>;
 pub(crate) struct Subscription {
     /// The stream goes on after the end of the logs.
     is_continuous: bool,
+    /// Set whenever the stream leaves records for [`Work::Apply`].
+    has_backlog: Arc<AtomicBool>,
     cancellation: Shared<Abortable<Pending<()>>>,
 }
 
 pub(crate) struct SubscriptionGuard(AbortHandle);
 
 impl Subscription {
-    pub fn new(is_continuous: bool) -> (Self, SubscriptionGuard) {
+    pub fn new(is_continuous: bool, has_backlog: Arc<AtomicBool>) -> (Self, SubscriptionGuard) {
         let (cancellation, handle) = abortable(pending());
-        (Self { is_continuous, cancellation: cancellation.shared() }, SubscriptionGuard(handle))
+        (
+            Self { is_continuous, has_backlog, cancellation: cancellation.shared() },
+            SubscriptionGuard(handle),
+        )
     }
 }
 
@@ -60,7 +70,7 @@ impl<H: Host> Run<'_, H> {
         let starts = list_starts(&followed);
         let Some(&(slot, _)) = starts.first() else { return };
         let operation = match subscription.is_continuous {
-            true => ReadOperation::FollowLog { starts },
+            true => ReadOperation::FollowLog { starts, interval_ms: FOLLOW_INTERVAL_MS },
             false => ReadOperation::ReadLog { starts, committed_only: true },
         };
         // Falling behind would cost a reload, so a successor's reads are not maintenance. A handoff's
@@ -157,15 +167,7 @@ impl<H: Host> Run<'_, H> {
             match item {
                 ReadItem::Records(_) if followed.values().all(|next| next.is_cancelled()) => break,
                 ReadItem::Records(batch) => {
-                    let records: Vec<_> =
-                        batch.decode().collect::<Result<_, _>>().map_err(io::Error::other)?;
-                    for group in records.chunk_by(|a, b| a.header().slot == b.header().slot) {
-                        let slot = group[0].header().slot;
-                        let Some(destination) = followed.get(&slot) else { continue };
-                        if get_follower(destination).add_records(group.iter().cloned()).is_err() {
-                            self.reports.extend(followed.remove(&slot).zip(Some(Report::Lost)));
-                        }
-                    }
+                    self.add_records(batch, followed)?;
                 }
                 ReadItem::LogEnd { slot, .. } => {
                     unanswered_slots.remove(&slot);
@@ -183,5 +185,28 @@ impl<H: Host> Run<'_, H> {
             }
         }
         result
+    }
+
+    fn add_records(&mut self, batch: RecordBatch, followed: &mut Followed) -> io::Result<()> {
+        let mut records: Vec<_> =
+            batch.decode().collect::<Result<_, _>>().map_err(io::Error::other)?;
+        records.sort_by_key(|record| record.header().slot);
+        for group in records.chunk_by(|a, b| a.header().slot == b.header().slot) {
+            let slot = group[0].header().slot;
+            let Some(follower) = followed.get(&slot).map(|next| get_follower(next)) else {
+                continue;
+            };
+            let mut result = follower.add_records(group.iter().cloned());
+            if let Work::Follow(subscription) = &self.load.work {
+                result = result.and_then(|()| follower.try_apply_records());
+                if follower.has_records() {
+                    subscription.has_backlog.store(true, Relaxed);
+                }
+            }
+            if result.is_err() {
+                self.reports.extend(followed.remove(&slot).zip(Some(Report::Lost)));
+            }
+        }
+        Ok(())
     }
 }

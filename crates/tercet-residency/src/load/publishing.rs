@@ -33,7 +33,9 @@ pub(crate) struct SweepSummary {
 
 impl<H: Host> Run<'_, H> {
     pub(super) async fn sweep_tables(&mut self, sweep: &Sweep) {
-        let (mut builder, mut summary) = (HotSetBuilder::new(), SweepSummary::default());
+        let old_key_count = sweep.old_lists.iter().map(|list| list.hash_prefixes.len()).sum();
+        let (mut builder, mut summary) =
+            (HotSetBuilder::new(old_key_count), SweepSummary::default());
         let max_key_bytes = LARGE_KEY_FACTOR * self.host.get_large_key_bytes();
         let mut budget_bytes = 0;
         for (destination, old_list) in self.load.destinations.iter().zip(&sweep.old_lists) {

@@ -1,6 +1,9 @@
 //! Keeps one stream of log records open for each group of followed tables.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tercet_cluster::ReplicaSet;
@@ -24,7 +27,15 @@ struct LogStream {
 pub(super) struct LogStreams {
     /// The cluster version has `FollowLog`. Until then a stream ends at the end of the logs.
     pub is_continuous: bool,
+    has_backlog: Arc<AtomicBool>,
     streams: BTreeMap<(ReplicaSet, Priority), LogStream>,
+}
+
+impl LogStreams {
+    /// Whether a stream has left records unapplied since the last call.
+    pub fn take_backlog_flag(&self) -> bool {
+        self.has_backlog.swap(false, Relaxed)
+    }
 }
 
 impl LoadScheduler {
@@ -49,7 +60,10 @@ impl LoadScheduler {
             if self.log_streams.streams.contains_key(&group) {
                 continue;
             }
-            let (subscription, guard) = Subscription::new(self.log_streams.is_continuous);
+            let (subscription, guard) = Subscription::new(
+                self.log_streams.is_continuous,
+                self.log_streams.has_backlog.clone(),
+            );
             let stream = LogStream { _guard: guard, slot_count: slots.len(), start_time: now };
             self.log_streams.streams.insert(group, stream);
             let destinations = slots.iter().map(|&slot| self.entries[slot].destination.clone());
@@ -58,7 +72,7 @@ impl LoadScheduler {
         }
     }
 
-    /// Applies the records that the streams have received.
+    /// Applies the records that the streams have left.
     pub(super) fn start_applying(&mut self, now: Time) {
         let entries = self.iter_active_entries().map(|(_, entry)| entry).filter(|entry| {
             entry.apply_count == 0

@@ -15,10 +15,10 @@ use super::{LoadScheduler, MemoryStatus};
 use crate::Priority;
 use crate::load::{Destinations, HotKeySelection, Load, Sweep, SweepSummary, Work};
 
-/// Sweeps are spaced so that they take a few percent of a core.
-const SWEPT_KEYS_PER_SECOND: f64 = 500_000.0;
+/// Sweeps are spaced so that they take about 3% of a core.
+const SWEPT_KEYS_PER_SECOND: f64 = 300_000.0;
 /// Unchanged lists are published in one of this many sweeps, since replicas can lose them.
-const SWEEPS_PER_REFRESH: u32 = 15;
+const SWEEPS_PER_REFRESH: u32 = 8;
 const MAX_PREFIXES_PER_LOAD: usize = 128;
 const MAX_PREFIXES_PER_REQUEST: usize = 64 << 10;
 const MAX_SLOTS_PER_CHECK: usize = 256;
@@ -260,7 +260,7 @@ impl LoadScheduler {
     ) {
         let delay = Duration::from_secs_f64(summary.key_count as f64 / SWEPT_KEYS_PER_SECOND);
         let planner = &mut self.hot_keys;
-        planner.sweep_time = Some(now + delay.max(self.config.listing_interval / 2));
+        planner.sweep_time = Some(now + delay.max(self.config.listing_interval));
         planner.sweep_count = (planner.sweep_count + 1) % SWEEPS_PER_REFRESH;
         planner.active_bytes = summary.active_bytes;
         planner.swept_count = lists.iter().map(|list| list.hash_prefixes.len() as u64).sum();

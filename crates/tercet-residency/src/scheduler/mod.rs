@@ -27,8 +27,10 @@ use crate::load::{Destination, Destinations, KeyLoad, Listing, Load, Outcome, Re
 use crate::slot_array::SlotArray;
 use crate::{MemoryStatus, Priority};
 
-/// How often the followed tables apply their records, and are fitted to the memory limit.
+/// The least and the greatest time between two passes over the followed tables. The first applies
+/// while anything changes, or memory is short.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_PASS_INTERVAL: Duration = Duration::from_secs(1);
 /// Clients wait for a table that lags. After this long, serving with no key resident is the lesser cost.
 pub(crate) const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(300);
 /// A current table is late only if the node or storage is slow, which would delay fetches too.
@@ -47,7 +49,7 @@ pub struct SchedulerConfig {
     pub stream_count: usize,
     pub bytes_per_scan: u64,
     /// How often a successor reads the lists of hot keys, and looks for large keys that no notice
-    /// has announced. An owner publishes its lists up to twice as often.
+    /// has announced. An owner publishes its lists at most as often.
     pub listing_interval: Duration,
     /// The published hot keys take at most this percentage of the owned data, if all of that is resident.
     pub hot_set_percent: u8,
@@ -91,6 +93,10 @@ pub(crate) struct LoadScheduler {
     /// Slots that may need a listing, a check or a read of their log now.
     due_slots: BTreeSet<Slot>,
     tick_time: Time,
+    /// The next tick from this time on passes over the followed tables.
+    pass_time: Time,
+    /// As of the last pass.
+    status: LoadStatus,
     listing_time: Time,
     catch_up_deadlines: BTreeSet<Time>,
     /// The tables of finished catch-ups, or `None` where they failed.
@@ -111,6 +117,8 @@ impl LoadScheduler {
             due_slots: BTreeSet::new(),
             log_streams: LogStreams::default(),
             tick_time: Time(0),
+            pass_time: Time(0),
+            status: LoadStatus::default(),
             listing_time: Time(0),
             catch_up_deadlines: BTreeSet::new(),
             caught_up_tables: Vec::new(),
@@ -186,6 +194,7 @@ impl LoadScheduler {
     }
 
     pub fn remove_slot(&mut self, slot: Slot) {
+        self.pass_time = Time(0);
         self.loading_slots.remove(&slot);
         if let Some(entry) = self.entries.remove(slot)
             && let Some(follower) = entry.get_follower().cloned()
@@ -252,6 +261,10 @@ impl LoadScheduler {
         })
     }
 
+    pub fn get_status(&self) -> LoadStatus {
+        LoadStatus { loading_slot_count: self.loading_slots.len() as u32, ..self.status }
+    }
+
     /// The owned table of `slot` needs no loading but that of evicted keys.
     pub fn mark_loaded(&mut self, slot: Slot) {
         if let Some(entry) = self.entries.get_mut(slot) {
@@ -262,6 +275,7 @@ impl LoadScheduler {
 
     pub fn handle_outcome(&mut self, now: Time, outcome: Outcome) {
         let Outcome { load, reports, next_loads, sweep_summary } = outcome;
+        self.pass_time = now;
         self.queue.handle_finished(&load);
         self.count_load(&load, -1);
         let (mut listed_slots, mut swept_lists) = (Vec::new(), Vec::new());
@@ -430,16 +444,23 @@ impl LoadScheduler {
                 self.finish_catch_up(slot, None);
             }
         }
-        let is_tick = now >= self.tick_time;
-        if is_tick {
+        if !self.due_slots.is_empty() || memory.is_nearly_full() {
+            self.pass_time = now;
+        }
+        let mut is_pass = false;
+        if now >= self.tick_time {
             self.tick_time = now + TICK_INTERVAL;
+            is_pass = self.log_streams.take_backlog_flag() || now >= self.pass_time;
+            self.start_sweep(now);
+        }
+        if is_pass {
+            self.pass_time = now + MAX_PASS_INTERVAL;
             self.shrink_retained_tables(now, memory);
             self.active_slots.retain(|&slot| self.entries.get(slot).is_some_and(Entry::is_active));
             self.due_slots.extend(self.active_slots.iter().filter(|&&slot| {
                 self.entries[slot].needs_listing() || self.entries[slot].hot_keys.is_check_due
             }));
             self.start_applying(now);
-            self.start_sweep(now);
         }
         if now >= self.listing_time {
             self.listing_time = now + self.config.listing_interval;
@@ -449,10 +470,13 @@ impl LoadScheduler {
                 self.request_listing(slot);
             }
         }
-        if self.poll_due_slots(now) || is_tick {
+        if self.poll_due_slots(now) || is_pass {
             self.update_log_streams(now);
         }
         self.start_hot_key_loads(now);
+        if is_pass {
+            self.status = self.compute_status();
+        }
         self.queue.start_loads(now, memory.get_demand_budget())
     }
 

@@ -75,9 +75,8 @@ impl LoadScheduler {
         self.hot_keys.warm_ups.count_awaited_keys(Priority::HandoffHotKeys, counts) == 0
     }
 
-    pub fn get_status(&self) -> LoadStatus {
+    pub(super) fn compute_status(&self) -> LoadStatus {
         let mut status = LoadStatus {
-            loading_slot_count: self.loading_slots.len() as u32,
             published_hot_key_count: self.hot_keys.published_count,
             ..LoadStatus::default()
         };

@@ -252,7 +252,7 @@ impl StorageProcess {
                 }
             }
             Packet::ReadRequest(ref request)
-                if let ReadOperation::FollowLog { starts } = &request.operation =>
+                if let ReadOperation::FollowLog { starts, .. } = &request.operation =>
             {
                 self.log_streams.open_stream(context, node, socket, starts);
             }

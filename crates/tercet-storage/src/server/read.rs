@@ -36,8 +36,6 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_SLOW_READ_COUNT: u64 = 3;
 /// Several readers ask for the same record during a takeover, and it can have hundreds of MiB.
 const MAX_COPIED_PAYLOAD_BYTES: usize = 4 << 20;
-/// The least time between the responses to `FollowLog`, and between its wake-ups by the WAL writer.
-const FOLLOW_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_COMMIT_WAIT: Duration = Duration::from_secs(1);
 const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -196,10 +194,10 @@ fn serve_stream(
         *last_send_time.lock() = Instant::now();
         result.map_or(ControlFlow::Break(()), ControlFlow::Continue)
     };
-    if let ReadOperation::FollowLog { starts } = &request.operation {
+    if let ReadOperation::FollowLog { ref starts, interval_ms } = request.operation {
         let thread = std::thread::current();
         let wait = || {
-            std::thread::sleep(FOLLOW_INTERVAL);
+            std::thread::sleep(Duration::from_millis(interval_ms.into()));
             std::thread::park_timeout(PROGRESS_INTERVAL / 4);
         };
         return server.node.follow_logs(
