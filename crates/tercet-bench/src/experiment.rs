@@ -87,6 +87,15 @@ pub struct Experiment {
     #[arg(long, default_value = "0ms", value_parser = humantime::parse_duration)]
     pub zone_round_trip: Duration,
 
+    /// Another round trip between Tercet's zones a and b, such as 200us
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(requires = "zone_round_trip")]
+    pub near_zone_round_trip: Option<Duration>,
+
+    /// Use TLS for Tercet's clients, and mutual TLS between its nodes
+    #[arg(long, conflicts_with_all = ["cold", "log_tail"])]
+    pub tls: bool,
+
     /// Give each generator thread, proxy thread and event loop a core of its own. Removes
     /// scheduling delays from a latency measurement, but leaves few cores for bulk work
     /// (journal/latency-healthy.md)
@@ -293,6 +302,10 @@ impl Experiment {
         let Some((program, replication)) = system.get_peer() else {
             return Ok(Box::new(self.start_tercet()?));
         };
+        anyhow::ensure!(
+            !self.tls && self.near_zone_round_trip.is_none(),
+            "--tls and --near-zone-round-trip need --systems tercet"
+        );
         Ok(Box::new(PeerCluster::start(&PeerConfig {
             program,
             replication,
@@ -329,14 +342,22 @@ impl Experiment {
         if let Some(binary) = &self.binary {
             builder = builder.binary(binary);
         }
-        TercetCluster::start(&TercetConfig {
+        let config = TercetConfig {
             builder: builder.separate_hosts(),
             schedule: &self.faults,
             zone_round_trip: self.zone_round_trip,
             is_proxy_busy_polling: !self.load.no_busy_poll,
             loop_disk_bytes: LOOP_DISK_BYTES,
             seed: self.workload.seed,
-        })
+        };
+        let testbed = match self.tls {
+            true => TercetCluster::start_with_tls(config)?,
+            false => TercetCluster::start(&config)?,
+        };
+        if let Some(round_trip) = self.near_zone_round_trip {
+            testbed.set_round_trip(["a", "b"], round_trip)?;
+        }
+        Ok(testbed)
     }
 
     pub fn preload(&self, system: System, testbed: &dyn Testbed) -> anyhow::Result<()> {

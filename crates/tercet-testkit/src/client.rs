@@ -10,7 +10,7 @@ use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 use tercet_resp::{ReplyScanner, Value, encode_request, hash_slot};
 
-use crate::DEFAULT_TIMEOUT;
+use crate::{ClientStream, ClientTls, DEFAULT_TIMEOUT};
 
 const MAX_REDIRECT_COUNT: usize = 16;
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
@@ -19,7 +19,7 @@ const TRANSIENT_ERROR_CODES: [&str; 5] =
 
 /// A connection to one server. Error replies are returned as [`Value::Error`].
 pub struct Connection {
-    stream: TcpStream,
+    stream: ClientStream<TcpStream>,
     input: Vec<u8>,
     consumed_length: usize,
     scanner: ReplyScanner,
@@ -37,7 +37,7 @@ impl Connection {
         let stream = TcpStream::connect_timeout(&socket_address, timeout)?;
         stream.set_nodelay(true)?;
         let connection = Self {
-            stream,
+            stream: ClientStream::new(stream, None),
             input: Vec::new(),
             consumed_length: 0,
             scanner: ReplyScanner::default(),
@@ -46,10 +46,15 @@ impl Connection {
         Ok(connection)
     }
 
+    /// Call before the first request.
+    pub fn with_tls(self, tls: Option<&ClientTls>) -> Self {
+        Self { stream: ClientStream::new(self.stream.socket, tls), ..self }
+    }
+
     /// Sets the timeout of each socket read and write.
     pub fn set_timeout(&self, timeout: Duration) {
-        self.stream.set_read_timeout(Some(timeout)).expect("timeout is zero");
-        self.stream.set_write_timeout(Some(timeout)).expect("timeout is zero");
+        self.stream.socket.set_read_timeout(Some(timeout)).expect("timeout is zero");
+        self.stream.socket.set_write_timeout(Some(timeout)).expect("timeout is zero");
     }
 
     /// Sends a command and returns its reply. Panics on an I/O error.
@@ -77,7 +82,7 @@ impl Connection {
     /// Returns the next reply or push message.
     /// Half-closes the connection.
     pub fn close_output(&self) -> io::Result<()> {
-        self.stream.shutdown(std::net::Shutdown::Write)
+        self.stream.socket.shutdown(std::net::Shutdown::Write)
     }
 
     pub fn receive(&mut self) -> io::Result<Value> {
@@ -108,7 +113,7 @@ impl Connection {
 
     /// Returns false if the peer has closed the connection or sent something unrequested.
     fn is_idle(&self) -> bool {
-        recv(&self.stream, &mut [0; 1], RecvFlags::PEEK | RecvFlags::DONTWAIT)
+        recv(&self.stream.socket, &mut [0; 1], RecvFlags::PEEK | RecvFlags::DONTWAIT)
             == Err(Errno::WOULDBLOCK)
     }
 

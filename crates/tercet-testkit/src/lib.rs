@@ -21,6 +21,7 @@ mod proxy;
 mod reference_server;
 mod reservation;
 mod shifted_clock;
+mod tls;
 mod volatile_files;
 mod wait;
 
@@ -33,4 +34,5 @@ pub use reference_server::ReferenceServer;
 pub use reservation::PortBlock;
 pub use shifted_clock::ShiftedClock;
 pub use tercet_resp::Value;
+pub use tls::{ClientStream, ClientTls};
 pub use wait::{DEFAULT_TIMEOUT, wait_for_value, wait_until};

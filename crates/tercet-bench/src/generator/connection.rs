@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use mio::net::TcpStream;
 use tercet_resp::ReplyScanner;
+use tercet_testkit::ClientStream;
 
 use super::router::Request;
 
@@ -73,7 +74,7 @@ pub(super) struct Connection<T> {
     pub state: State,
     /// When the current exchange times out, or when to reconnect.
     pub deadline: Instant,
-    pub stream: Option<TcpStream>,
+    pub stream: Option<ClientStream<TcpStream>>,
     pub input: Input,
     pub output: Vec<u8>,
     written_length: usize,
@@ -116,7 +117,10 @@ impl<T> Connection<T> {
         }
         self.output.clear();
         self.written_length = 0;
-        Ok(())
+        match stream.flush() {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(()),
+            result => result,
+        }
     }
 
     /// Reads all available input. End of file is an error.
@@ -129,7 +133,7 @@ impl<T> Connection<T> {
                 result => result?,
             };
             self.input.bytes.extend_from_slice(&scratch[..length]);
-            if length < scratch.len() && !is_closed {
+            if length < scratch.len() && !is_closed && !stream.has_tls() {
                 return Ok(());
             }
         }

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, bail, ensure};
 use humantime::parse_duration;
 use tercet_resp::SLOT_COUNT;
-use tercet_testkit::{Connection, SlotOwner};
+use tercet_testkit::{ClientTls, Connection, SlotOwner};
 
 use self::availability::Availability;
 pub use self::availability::get_slot_tag;
@@ -45,6 +45,9 @@ pub struct Endpoint {
     /// Replaces the host of every advertised address, so that clients bypass a proxy.
     #[arg(skip)]
     pub host_override: Option<std::net::IpAddr>,
+
+    #[arg(skip)]
+    pub tls: Option<ClientTls>,
 }
 
 fn read_password(path: &str) -> std::io::Result<String> {
@@ -56,7 +59,8 @@ impl Endpoint {
     pub fn connect_to(&self, address: &str, timeout: Duration) -> anyhow::Result<Connection> {
         let resolved_address = self.resolve_address(address)?.to_string();
         let mut connection = Connection::open_with_timeout(&resolved_address, timeout)
-            .with_context(|| format!("cannot connect to {address}"))?;
+            .with_context(|| format!("cannot connect to {address}"))?
+            .with_tls(self.tls.as_ref());
         if let Some(password) = &self.password {
             let reply = connection.try_call(["AUTH", password])?;
             ensure!(reply.is_ok(), "{address} refused AUTH: {reply:?}");

@@ -9,7 +9,7 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand_distr::Exp1;
 use tercet_resp::{Value, encode_request};
-use tercet_testkit::SlotOwner;
+use tercet_testkit::{ClientStream, SlotOwner};
 
 use super::connection::{Connection, Input, ReplyGroup, State};
 use super::recorder::{Interval, Recorder};
@@ -222,7 +222,7 @@ impl<'a, W: Workload> Worker<'a, W> {
             TcpStream::connect(self.router.nodes[connection.node_index].socket_address)?;
         stream.set_nodelay(true)?;
         self.poller.register(&mut stream, index)?;
-        connection.stream = Some(stream);
+        connection.stream = Some(ClientStream::new(stream, self.shared.run.endpoint.tls.as_ref()));
         self.handshake
             .iter()
             .for_each(|arguments| encode_request(&mut connection.output, arguments));

@@ -121,6 +121,9 @@ pub(super) const LATENCY_CASES: &[Case] = &[
         --phase long-scripts@250s --background '--start 250s --duration 20s --rate 5 --command \"EVALSHA \\\"for i = 1, 5e6 do end return 1\\\" 1 script:<key> => 1\"' \
         --phase none@270s"),
     ("loopback", ALONE, "--duration 30s --zone-round-trip 0ms"),
+    ("uneven-zones", ALONE, "--duration 30s --zone-round-trip 1200us --near-zone-round-trip 200us"),
+    ("tls", ALONE, "--duration 30s --rate 150000 --tls"),
+    ("many-connections", ALONE, "--duration 30s --rate 25000 --compute-nodes 1 --storage-nodes 3 --connections 10000"),
     ("quorum-reads", ALONE, "--duration 30s --connections 3000 --env TERCET_READ_MODE=quorum"),
     ("hot-key", WITH_DURABLE, "--duration 15s --rate 0 --compute-nodes 1 --storage-nodes 3 --compute-threads 8 --command 'INCR counter'"),
     ("peers", PEERS, "--duration 15s"),

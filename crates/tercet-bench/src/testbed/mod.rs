@@ -1,5 +1,6 @@
 //! Local clusters of real processes, with fault injection.
 
+mod credentials;
 mod disk;
 mod fault;
 mod packet_loss;

@@ -269,6 +269,7 @@ impl Testbed for PeerCluster {
         Endpoint {
             addresses: self.nodes.iter().map(|node| node.address.clone()).collect(),
             password: None,
+            tls: None,
             host_override: self.proxy.as_ref().and(PRIVATE_HOST.parse().ok()),
         }
     }

@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI32};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -41,12 +41,17 @@ struct Link {
     loss_count: AtomicI32,
     /// Never decreases. A connection ends when it changes.
     reset_count: AtomicI32,
-    base_delay: Duration,
+    base_delay_ns: AtomicU64,
 }
 
 impl Link {
+    fn set_round_trip(&self, round_trip: Duration) {
+        self.base_delay_ns.store(round_trip.as_nanos() as u64 / 2, Relaxed);
+    }
+
     fn sample_delay(&self) -> Duration {
-        let delay = self.base_delay + SLOW_ROUND_TRIP / 2 * self.delay_count.load(Relaxed) as u32;
+        let delay = Duration::from_nanos(self.base_delay_ns.load(Relaxed))
+            + SLOW_ROUND_TRIP / 2 * self.delay_count.load(Relaxed) as u32;
         if self.loss_count.load(Relaxed) == 0 || !rand::random_bool(LOSS_PROBABILITY) {
             return delay;
         }
@@ -81,9 +86,10 @@ pub(super) struct Proxy {
 
 impl Proxy {
     pub fn start(nodes: &[Node], config: &ProxyConfig) -> anyhow::Result<Self> {
-        let create_link = |crosses_zones: bool| Link {
-            base_delay: config.zone_round_trip / 2 * crosses_zones.into(),
-            ..Link::default()
+        let create_link = |crosses_zones: bool| {
+            let link = Link::default();
+            link.set_round_trip(config.zone_round_trip * crosses_zones.into());
+            link
         };
         let create_row = |sender: &Node| {
             nodes.iter().map(|receiver| create_link(sender.zone != receiver.zone)).collect()
@@ -112,6 +118,12 @@ impl Proxy {
             proxy.threads.push(builder.spawn(relay)?);
         }
         Ok(proxy)
+    }
+
+    /// Replaces [`ProxyConfig::zone_round_trip`] between two nodes.
+    pub fn set_round_trip(&self, first: NodeIndex, second: NodeIndex, round_trip: Duration) {
+        self.network.links[first][second].set_round_trip(round_trip);
+        self.network.links[second][first].set_round_trip(round_trip);
     }
 
     /// Adds (`change` 1) or removes (`change` -1) a network fault.
@@ -393,10 +405,13 @@ mod tests {
 
         let reply_direction = FaultTargets { nodes: vec![1], peers: vec![0] };
         proxy.change_links(FaultKind::OneWay, &reply_direction, 1);
-        let start_time = Instant::now();
-        caller.write_all(b"x").unwrap();
-        callee.read_exact(&mut [0]).unwrap();
-        assert!(start_time.elapsed() >= config.zone_round_trip / 2);
+        for round_trip in [config.zone_round_trip, 3 * config.zone_round_trip] {
+            let start_time = Instant::now();
+            caller.write_all(b"x").unwrap();
+            callee.read_exact(&mut [0]).unwrap();
+            assert!(start_time.elapsed() >= round_trip / 2);
+            proxy.set_round_trip(1, 0, 3 * round_trip);
+        }
         callee.write_all(b"y").unwrap();
         caller.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
         assert_eq!(caller.read(&mut [0]).unwrap_err().kind(), ErrorKind::WouldBlock);

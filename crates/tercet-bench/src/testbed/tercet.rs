@@ -12,6 +12,7 @@ use rand::rngs::SmallRng;
 use rustix::process::Signal;
 use tercet_testkit::{Cluster, ClusterBuilder, DEFAULT_TIMEOUT, Node, NodeIndex, Role};
 
+use super::credentials::Credentials;
 use super::disk::{LoopDisk, damage_files, empty_directory, list_files, replace_directory};
 use super::proxy::{Proxy, ProxyConfig};
 use super::read_limit::{LimitedProcess, ReadLimit};
@@ -51,6 +52,7 @@ pub struct TercetCluster {
     stopped_nodes: BTreeSet<NodeIndex>,
     monitor: ProcessMonitor,
     rng: SmallRng,
+    credentials: Option<Credentials>,
 }
 
 impl TercetCluster {
@@ -62,6 +64,7 @@ impl TercetCluster {
             stopped_nodes: BTreeSet::new(),
             monitor: ProcessMonitor::default(),
             rng: SmallRng::seed_from_u64(config.seed),
+            credentials: None,
         };
         let needs_proxy = !config.zone_round_trip.is_zero()
             || config.schedule.iter().any(|fault| fault.kind.needs_proxy());
@@ -84,6 +87,25 @@ impl TercetCluster {
         testbed.register_processes();
         testbed.wait_until_stable(DEFAULT_TIMEOUT)?;
         Ok(testbed)
+    }
+
+    /// Like [`Self::start`], with TLS for clients and mutual TLS between nodes.
+    pub fn start_with_tls(config: TercetConfig) -> anyhow::Result<Self> {
+        let credentials = Credentials::create()?;
+        let builder = credentials.configure_cluster(config.builder);
+        let mut testbed = Self::start(&TercetConfig { builder, ..config })?;
+        testbed.credentials = Some(credentials);
+        Ok(testbed)
+    }
+
+    /// Replaces [`TercetConfig::zone_round_trip`] between two zones.
+    pub fn set_round_trip(&self, zones: [&str; 2], round_trip: Duration) -> anyhow::Result<()> {
+        let proxy = self.proxy.as_ref().context("zone_round_trip is 0, so there is no proxy")?;
+        let [first_nodes, second_nodes] = zones.map(|zone| self.cluster.find_nodes_in_zone(zone));
+        for first in first_nodes {
+            second_nodes.iter().for_each(|&second| proxy.set_round_trip(first, second, round_trip));
+        }
+        Ok(())
     }
 
     fn install_proxy(&mut self, config: &TercetConfig) -> anyhow::Result<()> {
@@ -419,7 +441,12 @@ impl Testbed for TercetCluster {
     }
 
     fn get_endpoint(&self) -> Endpoint {
-        Endpoint { addresses: self.cluster.get_addresses(Role::Compute), ..Endpoint::default() }
+        Endpoint {
+            addresses: self.cluster.get_addresses(Role::Compute),
+            password: self.credentials.as_ref().map(|credentials| credentials.password.clone()),
+            tls: self.credentials.as_ref().map(|credentials| credentials.tls.clone()),
+            ..Endpoint::default()
+        }
     }
 
     fn get_monitor(&self) -> ProcessMonitor {

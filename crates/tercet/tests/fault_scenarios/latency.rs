@@ -20,6 +20,12 @@ fn check_latency(name: &str, latency_ms: f64, limit_ms: f64) -> Result<(), Strin
 
 /// The round trip is far above the delays of a busy machine. Writes and quorum reads show that it applies.
 #[test]
+fn game_runs_over_tls_and_uneven_zones() {
+    let report = run_game("--tls --zone-round-trip 2ms --near-zone-round-trip 1ms --pipeline 16");
+    assert_eq!(report.summary.failure_count, 0);
+}
+
+#[test]
 fn reads_take_less_than_a_round_trip_between_zones() {
     const ROUND_TRIP_MS: f64 = 60.0;
     for (read_mode, expected) in [("zone", [false, true]), ("quorum", [true, true])] {

@@ -97,7 +97,7 @@ pub(super) fn run_cases(
     let mut testbeds = SYSTEMS.map(|_| None::<Box<dyn Testbed>>);
     for (family, size) in FAMILIES.iter().flat_map(|family| family.sizes.map(|size| (family, size)))
     {
-        let mut measurements = list_measurements(config, family, size)?;
+        let measurements = list_measurements(config, family, size)?;
         let mut listeners = SYSTEMS.map(|_| Vec::new());
         for group in measurements.chunk_by(|left, right| left.system_index == right.system_index) {
             let Measurement { system_index, experiment, .. } = &group[0];
@@ -112,31 +112,45 @@ pub(super) fn run_cases(
             listeners[*system_index] =
                 start_listeners(address, family.name, experiment.workload.keys.get())?;
         }
-        for round in 0..3 {
-            let mut reports = Vec::new();
-            for Measurement { case_name, system_index, experiment } in &measurements {
-                let system = SYSTEMS[*system_index];
-                let label = format!("{case_name} {}", system.get_name());
-                let testbed = testbeds[*system_index].as_deref_mut().expect("it was started");
-                let result = experiment.measure(system, testbed).and_then(|report| {
-                    ensure!(report.summary.failure_count == 0, "{}", report.format_details());
-                    let has_listeners = listeners[*system_index].iter().all(Listener::is_connected);
-                    ensure!(has_listeners, "the server closed a subscriber's connection");
-                    reports.push(Report { label: label.clone(), ..report.clone() });
-                    Ok(vec![report])
-                });
-                add_result(label, result);
-            }
-            if round == 0 {
-                let cases = ratios::compare_cases(&reports);
-                measurements.retain(|Measurement { case_name, .. }| {
-                    let case = cases.iter().find(|case| case.name == case_name);
-                    case.is_some_and(|case| case.ratio < MIN_CONCLUSIVE_RATIO)
-                });
-            }
+        // Writes change the data, and the peers without persistence run none.
+        let (reads, writes) = (measurements.into_iter())
+            .partition::<Vec<_>, _>(|measurement| measurement.case_name.starts_with("read/"));
+        for measurements in [reads, writes] {
+            run_rounds(measurements, &mut testbeds, &listeners, add_result);
         }
     }
     Ok(())
+}
+
+fn run_rounds(
+    mut measurements: Vec<Measurement>,
+    testbeds: &mut [Option<Box<dyn Testbed>>],
+    listeners: &[Vec<Listener>],
+    add_result: &mut impl FnMut(String, anyhow::Result<Vec<Report>>),
+) {
+    for round in 0..3 {
+        let mut reports = Vec::new();
+        for Measurement { case_name, system_index, experiment } in &measurements {
+            let system = SYSTEMS[*system_index];
+            let label = format!("{case_name} {}", system.get_name());
+            let testbed = testbeds[*system_index].as_deref_mut().expect("it was started");
+            let result = experiment.measure(system, testbed).and_then(|report| {
+                ensure!(report.summary.failure_count == 0, "{}", report.format_details());
+                let has_listeners = listeners[*system_index].iter().all(Listener::is_connected);
+                ensure!(has_listeners, "the server closed a subscriber's connection");
+                reports.push(Report { label: label.clone(), ..report.clone() });
+                Ok(vec![report])
+            });
+            add_result(label, result);
+        }
+        if round == 0 {
+            let cases = ratios::compare_cases(&reports);
+            measurements.retain(|Measurement { case_name, .. }| {
+                let case = cases.iter().find(|case| case.name == case_name);
+                case.is_some_and(|case| case.ratio < MIN_CONCLUSIVE_RATIO)
+            });
+        }
+    }
 }
 
 /// Removes the previous family's data and settings, and loads the function library.
