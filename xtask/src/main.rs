@@ -51,6 +51,8 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
+    /// Check the limits on the CPU time that one command takes from an event loop; needs a quiet machine
+    CpuLimits,
     /// Check the formatting, lints and types of the Rust, Python and JavaScript code
     Lint,
     /// Build a profile-optimized release archive and its checksum in target/dist
@@ -109,6 +111,13 @@ fn main() -> anyhow::Result<()> {
             cmd!(shell, "cargo test --locked -p tercet-bench --lib -- --ignored").run()?;
         }
         Task::Bench { arguments } => run_benchmarks(shell, &arguments)?,
+        Task::CpuLimits => {
+            let targets = "-p tercet -p tercet-commands --test client_sessions --test commands";
+            cmd!(shell, "cargo test --locked --release --no-fail-fast")
+                .args(targets.split(' '))
+                .args(["--", "--ignored", "--test-threads", "1", "benchmark_"])
+                .run()?;
+        }
         Task::Lint => run_linters(shell)?,
         Task::Dist => build_archive(shell)?,
     }
