@@ -4,13 +4,14 @@
 //! Tercet calls the vDSO without libc, so the library replaces the vDSO's function with a jump.
 //!
 //! With `DIRECT_READ_DELAY_MS`, it also delays each read of a file that bypasses the page cache.
+//! `DIRECT_WRITE_DELAY_MS` does the same for writes.
 //! While `TRUNCATE_BLOCK_FILE` exists, it blocks the truncation of files to a length other than 0.
 
 #![cfg(target_arch = "x86_64")]
 
 use std::fs::{File, OpenOptions};
 use std::os::unix::fs::FileExt;
-use std::sync::OnceLock;
+use std::sync::{LazyLock, OnceLock};
 use std::time::Duration;
 
 const JUMP_OPCODE: u8 = 0xe9;
@@ -18,7 +19,10 @@ const JUMP_LENGTH: i64 = 5;
 const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
 
 static OFFSET_FILE: OnceLock<File> = OnceLock::new();
-static READ_DELAY: OnceLock<Option<Duration>> = OnceLock::new();
+static READ_DELAY: LazyLock<Option<Duration>> =
+    LazyLock::new(|| read_delay("DIRECT_READ_DELAY_MS"));
+static WRITE_DELAY: LazyLock<Option<Duration>> =
+    LazyLock::new(|| read_delay("DIRECT_WRITE_DELAY_MS"));
 
 // SAFETY: the loader calls the entries of `.init_array` as C functions, which this is.
 #[unsafe(link_section = ".init_array")]
@@ -102,13 +106,7 @@ pub unsafe extern "C" fn pread64(
     length: usize,
     offset: i64,
 ) -> isize {
-    let parse_delay =
-        || std::env::var("DIRECT_READ_DELAY_MS").ok()?.parse().ok().map(Duration::from_millis);
-    // SAFETY: `F_GETFL` takes no pointer.
-    let is_direct = || unsafe { libc::fcntl(descriptor, libc::F_GETFL) } & libc::O_DIRECT != 0;
-    if let Some(delay) = READ_DELAY.get_or_init(parse_delay).filter(|_| is_direct()) {
-        std::thread::sleep(delay);
-    }
+    delay_direct_io(descriptor, *READ_DELAY);
     // SAFETY: the caller guarantees that `buffer` is valid.
     unsafe { libc::syscall(libc::SYS_pread64, descriptor, buffer, length, offset) as isize }
 }
@@ -122,4 +120,32 @@ pub extern "C" fn ftruncate64(descriptor: libc::c_int, length: i64) -> libc::c_i
     }
     // SAFETY: the call takes no pointer.
     unsafe { libc::syscall(libc::SYS_ftruncate, descriptor, length) as libc::c_int }
+}
+
+/// # Safety
+///
+/// `buffer` must be valid for reads of `length` bytes.
+// SAFETY: it has the signature and the behaviour of the libc function that it replaces.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn pwrite64(
+    descriptor: libc::c_int,
+    buffer: *const libc::c_void,
+    length: usize,
+    offset: i64,
+) -> isize {
+    delay_direct_io(descriptor, *WRITE_DELAY);
+    // SAFETY: the caller guarantees that `buffer` is valid.
+    unsafe { libc::syscall(libc::SYS_pwrite64, descriptor, buffer, length, offset) as isize }
+}
+
+fn read_delay(variable: &str) -> Option<Duration> {
+    std::env::var(variable).ok()?.parse().ok().map(Duration::from_millis)
+}
+
+fn delay_direct_io(descriptor: libc::c_int, delay: Option<Duration>) {
+    // SAFETY: `F_GETFL` takes no pointer.
+    let is_direct = || unsafe { libc::fcntl(descriptor, libc::F_GETFL) } & libc::O_DIRECT != 0;
+    if let Some(delay) = delay.filter(|_| is_direct()) {
+        std::thread::sleep(delay);
+    }
 }

@@ -19,6 +19,7 @@ mod round_trips;
 mod slot_map;
 mod state;
 pub mod status;
+mod storage_latency;
 mod topology;
 
 pub use backup_reports::BackupReports;
@@ -33,4 +34,5 @@ pub use round_trips::*;
 pub use slot_map::*;
 pub use state::{ClusterState, Format1State, Format2State};
 pub use status::{ClusterStatus, format_trust_advice};
+pub use storage_latency::LatencyWindow;
 pub use topology::*;

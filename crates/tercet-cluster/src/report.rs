@@ -50,6 +50,8 @@ pub struct StorageReport {
     /// Names this process in `tercet trust-disks`. `None` if that command cannot help it.
     pub boot_id: Option<u64>,
     pub certificates: Vec<CertificateStatus>,
+    /// The median of a [`crate::LatencyWindow`].
+    pub wal_write_latency: Option<Duration>,
 }
 
 impl StorageReport {
@@ -132,6 +134,8 @@ pub struct ComputeReport {
     pub awaited_hot_key_count: u64,
     /// The node lacks most of the hot keys of its own slots.
     pub is_cold: bool,
+    /// For each storage node, the median of a [`crate::LatencyWindow`] of its answers to renewals.
+    pub storage_round_trips: Vec<(NodeId, Duration)>,
 }
 
 impl ComputeReport {

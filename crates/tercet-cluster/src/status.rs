@@ -268,7 +268,7 @@ pub struct ComputeStatus {
     pub certificates: Vec<CertificateStatus>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StorageStatus {
     pub id: NodeId,
     pub address: String,
@@ -291,6 +291,11 @@ pub struct StorageStatus {
     pub boot_id: Option<u64>,
     #[serde(default)]
     pub certificates: Vec<CertificateStatus>,
+    /// The lowest of the compute nodes' medians, so that no slow compute node raises it.
+    #[serde(default)]
+    pub round_trip_ms: Option<f64>,
+    #[serde(default)]
+    pub wal_write_ms: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

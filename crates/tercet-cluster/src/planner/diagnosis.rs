@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::status::{
     ClusterStatus, ComputeStatus, NodeState, RangeState, RangeStatus, StorageStatus,
 };
+use crate::storage_latency::find_slow_nodes;
 use crate::{CertificateKind, CertificateState, format_trust_advice};
 
 const MAX_LISTED_ADDRESSES: usize = 5;
@@ -46,6 +47,10 @@ fn find_problems(status: &ClusterStatus) -> Vec<String> {
             "under-replicated, with two reachable replicas of three",
         ),
     ];
+    let list_slow_nodes = |label, get_latency_ms| {
+        let nodes = find_slow_nodes(&status.storage_nodes, get_latency_ms);
+        list_addresses(label, nodes.map(|node| &node.address))
+    };
     let node_problems = [
         list_storage_nodes(
             status,
@@ -87,6 +92,8 @@ fn find_problems(status: &ClusterStatus) -> Vec<String> {
             "Compute nodes evacuated for slow round trips to storage",
             |node| node.state == NodeState::Degraded,
         ),
+        list_slow_nodes("Storage nodes that answer slowly", |node| node.round_trip_ms),
+        list_slow_nodes("Storage nodes with a slow disk", |node| node.wal_write_ms),
     ];
     let zone_problems = find_down_zones(status).map(|zone| format!("Zone {zone} is down."));
     slot_problems

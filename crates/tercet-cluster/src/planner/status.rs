@@ -206,6 +206,12 @@ fn add_nodes(status: &mut ClusterStatus, topology: &Topology, liveness: &Livenes
             certificates: report.certificates.clone(),
         });
     }
+    let mut round_trips = BTreeMap::new();
+    let reports = liveness.iter_compute_reports();
+    for &(id, round_trip) in reports.flat_map(|(_, report)| &report.storage_round_trips) {
+        let minimum = round_trips.entry(id).or_insert(round_trip);
+        *minimum = round_trip.min(*minimum);
+    }
     let empty_report = StorageReport::default();
     for (&id, node) in &topology.storage_nodes {
         let report = liveness.get_storage_report(id).unwrap_or(&empty_report);
@@ -224,6 +230,8 @@ fn add_nodes(status: &mut ClusterStatus, topology: &Topology, liveness: &Livenes
             has_blocked_io: report.has_blocked_io,
             is_disk_unconfirmed: report.is_disk_unconfirmed,
             boot_id: report.boot_id,
+            round_trip_ms: round_trips.get(&id).copied().map(to_milliseconds),
+            wal_write_ms: report.wal_write_latency.map(to_milliseconds),
             certificates: report.certificates.clone(),
         });
     }

@@ -1,5 +1,6 @@
 //! Reports load, memory and latency to the controller and to Prometheus.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,7 +10,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tercet_cluster::{
-    COMPUTE_REPORT_INTERVAL, ComputeReport, ROUND_TRIP_SAMPLE_INTERVAL, RoundTripWindow, SlotLoad,
+    COMPUTE_REPORT_INTERVAL, ComputeReport, LatencyWindow, ROUND_TRIP_SAMPLE_INTERVAL,
+    RoundTripWindow, SlotLoad,
 };
 use tercet_controller_client::ControllerClient;
 use tercet_log::{NodeId, SLOT_COUNT, SlotRange};
@@ -50,9 +52,10 @@ impl Reporter {
     async fn run(self, commit_duration: Histogram, served_slots: Gauge) {
         let mut operation_counts = vec![0; SLOT_COUNT];
         let mut round_trips = RoundTripWindow::default();
+        let mut storage_delays = BTreeMap::new();
         loop {
             let (start, refused_count) = (Instant::now(), self.residency.get_refused_fetch_count());
-            let latencies = self.sample_latencies(&mut round_trips).await;
+            let latencies = self.sample_latencies(&mut round_trips, &mut storage_delays).await;
             let elapsed_seconds = start.elapsed().as_secs_f64();
             let mut slots = Vec::new();
             let ranges = self.controller.get_topology().get_advertised_ranges();
@@ -90,6 +93,9 @@ impl Reporter {
                 zone_round_trips: self.collect_zone_round_trips(),
                 min_zone_round_trips: round_trips.get_recent_minima(),
                 min_quorum_round_trip: round_trips.get_minimum(),
+                storage_round_trips: (storage_delays.iter())
+                    .filter_map(|(&node, window)| Some((node, window.get_median()?)))
+                    .collect(),
                 cross_zone_delay: round_trips.get_cross_zone_delay(),
                 is_saturated: self.is_saturated.load(Relaxed)
                     || self.residency.get_refused_fetch_count() > refused_count,
@@ -106,7 +112,11 @@ impl Reporter {
 
     /// Returns sorted commit latencies when the next report is due. Meanwhile it adapts the load rate to
     /// their mean.
-    async fn sample_latencies(&self, round_trips: &mut RoundTripWindow) -> Vec<Duration> {
+    async fn sample_latencies(
+        &self,
+        round_trips: &mut RoundTripWindow,
+        storage_delays: &mut BTreeMap<NodeId, LatencyWindow>,
+    ) -> Vec<Duration> {
         let (mut latencies, was_release_delayed) = (Vec::new(), self.release_delays.is_delayed());
         for sample_count in 1..=SAMPLES_PER_REPORT {
             tokio::time::sleep(ROUND_TRIP_SAMPLE_INTERVAL).await;
@@ -116,6 +126,7 @@ impl Reporter {
                 self.residency.adapt_to_latency(latency, self.replicator.collect_response_delays());
                 latencies.append(&mut sample);
             }
+            self.sample_storage_delays(storage_delays);
             if round_trips.add_sample(self.collect_zone_round_trips())
                 || (self.release_delays.is_delayed() && !was_release_delayed)
             {
@@ -124,6 +135,17 @@ impl Reporter {
         }
         latencies.sort_unstable();
         latencies
+    }
+
+    fn sample_storage_delays(&self, windows: &mut BTreeMap<NodeId, LatencyWindow>) {
+        let mut old_windows = std::mem::take(windows);
+        for (node, delay) in self.replicator.collect_response_delays() {
+            let window = old_windows.remove(&node);
+            let mut window =
+                window.unwrap_or_else(|| LatencyWindow::new(ROUND_TRIP_SAMPLE_INTERVAL));
+            window.add_sample(Some(delay));
+            windows.insert(node, window);
+        }
     }
 
     fn collect_zone_round_trips(&self) -> Vec<(String, Duration)> {

@@ -45,6 +45,8 @@ pub fn format_status(status: &ClusterStatus) -> String {
             node.slot_count.to_string(),
             node.lagging_slot_count.to_string(),
             format_usage(node.disk_used_bytes, node.disk_total_bytes),
+            format_milliseconds(node.round_trip_ms),
+            format_milliseconds(node.wal_write_ms),
         ]
     });
     let readers = (status.iter_readers(read_wall_clock_ms())).map(|(name, advance_time_ms)| {
@@ -98,7 +100,17 @@ pub fn format_status(status: &ClusterStatus) -> String {
             compute_nodes,
         ),
         format_table(
-            ["STORAGE NODE", "ZONE", "STATE", "ID", "SLOTS", "LAGGING", "DISK"],
+            [
+                "STORAGE NODE",
+                "ZONE",
+                "STATE",
+                "ID",
+                "SLOTS",
+                "LAGGING",
+                "DISK",
+                "ROUND TRIP",
+                "WAL WRITE",
+            ],
             storage_nodes,
         ),
         format_table(["LOG READER", "LAST ADVANCE"], readers),

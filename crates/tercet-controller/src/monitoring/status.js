@@ -182,6 +182,8 @@ function renderStatus(status) {
     ...slotColumns,
     "Lagging slots": (node) => formatCount(node.lagging_slot_count),
     Disk: (node) => formatUsage(node.disk_used_bytes, node.disk_total_bytes),
+    "Round trip": (node) => formatMilliseconds(node.round_trip_ms),
+    "WAL write": (node) => formatMilliseconds(node.wal_write_ms),
   });
   renderTable("controllers", status.controllers, { ...nodeColumns, "Log lag": (node) => node.lag_entry_count });
   renderTable("hot-slots", status.hot_slots, {

@@ -348,6 +348,7 @@ impl<F: FileSystem> StorageNode<F> {
             has_blocked_io: false,
             is_disk_unconfirmed,
             boot_id: None,
+            wal_write_latency: None,
             certificates: Vec::new(),
         }
     }

@@ -316,7 +316,7 @@ pub(super) async fn write_batches(server: Arc<Server>, mut writer: BatchWriter<L
         }
         if needs_sync {
             let duration = now.duration_since(start_time);
-            server.metrics.wal_write_seconds.observe(duration.as_secs_f64());
+            server.metrics.record_wal_write(duration);
             server.background.handle_wal_write(node.engine(), duration);
             let wait = server.disk.lock_scheduler().get_wal_wait(now);
             if !wait.is_zero() {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tercet_cluster::{STORAGE_REPORT_INTERVAL, StorageReport};
+use tercet_cluster::{LatencyWindow, STORAGE_REPORT_INTERVAL, StorageReport};
 use tercet_log::Time;
 use tercet_log::lease_holder::ClockReading;
 use tercet_log::message::{Hello, LeaseRequest};
@@ -76,10 +76,16 @@ fn read_clocks() -> ClockReading {
 pub(super) async fn send_reports(server: Arc<Server>) {
     let (mut previous, mut send_time) = (StorageReport::default(), Time(0));
     let mut is_requested = false;
+    let (mut wal_writes, mut sample_time) = (LatencyWindow::new(STORAGE_REPORT_INTERVAL), Time(0));
     loop {
         let now = read_clock();
+        if now >= sample_time {
+            wal_writes.add_sample(server.metrics.take_last_wal_write());
+            sample_time = now + STORAGE_REPORT_INTERVAL;
+        }
         let report = StorageReport {
             has_blocked_io: server.disk.has_blocked_io(),
+            wal_write_latency: wal_writes.get_median(),
             boot_id: server.boot_id,
             certificates: server.controller.describe_certificates(),
             ..server.node.build_report(now)

@@ -1,8 +1,10 @@
 //! Prometheus metrics and the monitoring endpoints.
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 use std::{fmt, io};
 
+use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -17,7 +19,8 @@ use super::readiness::check_readiness;
 
 /// The metrics that the server updates itself. The others are read from the node on each scrape.
 pub(super) struct Metrics {
-    pub wal_write_seconds: Histogram,
+    wal_write_seconds: Histogram,
+    last_wal_write: Mutex<Option<Duration>>,
     pub copied_bytes: Counter,
     pub io_errors: Counter,
     pub scrub_passes: Counter,
@@ -30,6 +33,16 @@ pub(super) struct Metrics {
 }
 
 impl Metrics {
+    pub fn record_wal_write(&self, duration: Duration) {
+        self.wal_write_seconds.observe(duration.as_secs_f64());
+        *self.last_wal_write.lock() = Some(duration);
+    }
+
+    /// `None` if no write has ended since the previous call.
+    pub fn take_last_wal_write(&self) -> Option<Duration> {
+        self.last_wal_write.lock().take()
+    }
+
     pub fn count_read(&self, operation: &ReadOperation) {
         match operation {
             ReadOperation::Fetch { .. } => self.fetches.inc(),
@@ -72,6 +85,7 @@ pub(super) async fn spawn_endpoints(
     };
     let metrics = Arc::new(Metrics {
         wal_write_seconds,
+        last_wal_write: Mutex::default(),
         copied_bytes: register_counter("copied_bytes", "Bytes received from peers"),
         io_errors: register_counter(
             "io_errors",

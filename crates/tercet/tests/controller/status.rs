@@ -3,8 +3,14 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::sleep;
+use std::time::Duration;
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_for_value, wait_until};
+use tercet_testkit::{
+    Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, ShiftedClock, wait_for_value, wait_until,
+};
 
 use crate::support::{CounterWorkload, find_controllers, wait_for_status, wait_until_healthy};
 
@@ -108,6 +114,43 @@ fn reports_commit_latency_under_load() {
         })
     });
     assert_contains(&cluster.run_command(&["status"]), &["COMMIT P99"]);
+    workload.finish(&cluster);
+}
+
+#[test]
+fn names_a_storage_node_that_answers_slowly() {
+    let cluster = Cluster::start();
+    let slow_node = cluster.find_nodes(Role::Storage)[1];
+    let expected =
+        format!("Storage nodes that answer slowly: {}.", cluster.node(slow_node).address);
+    let is_stopped = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let _stop_guard = scopeguard::guard((), |()| is_stopped.store(true, Relaxed));
+        scope.spawn(|| {
+            while !is_stopped.load(Relaxed) {
+                cluster.pause(slow_node);
+                sleep(Duration::from_millis(120));
+                cluster.resume(slow_node);
+                sleep(Duration::from_millis(10));
+            }
+        });
+        wait_for_status(&cluster, &expected, |status| status.problems.contains(&expected));
+    });
+    wait_until_healthy(&cluster);
+}
+
+#[test]
+fn names_a_storage_node_with_a_slow_disk() {
+    let mut cluster = Cluster::start();
+    let slow_node = cluster.find_nodes(Role::Storage)[1];
+    let clock = ShiftedClock::create(&cluster.directory().join("clock"), 0);
+    clock.apply_to_node(cluster.node_mut(slow_node));
+    cluster.node_mut(slow_node).argv.insert(1, "DIRECT_WRITE_DELAY_MS=100".to_owned());
+    cluster.restart(slow_node);
+    let workload = CounterWorkload::start(&cluster);
+    let expected = format!("Storage nodes with a slow disk: {}.", cluster.node(slow_node).address);
+    wait_for_status(&cluster, &expected, |status| status.problems.contains(&expected));
+    assert_contains(&cluster.run_command(&["status"]), &["WAL WRITE"]);
     workload.finish(&cluster);
 }
 
