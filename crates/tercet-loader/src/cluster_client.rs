@@ -14,6 +14,7 @@ use tercet_resp::Value;
 use tokio::time::{Instant, sleep};
 
 use crate::guard::Guard;
+use crate::slot_map::SlotMap;
 use crate::{Connection, Connector, Pipeline};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -103,10 +104,17 @@ enum CallKind<'a> {
     MetadataChange(Option<Condition<'a>>),
 }
 
+/// Where a client learns the owners of slots.
+#[derive(Clone)]
+enum Directory {
+    Controller(ControllerClient),
+    SlotMap(Arc<SlotMap>),
+}
+
 /// A client whose clones share a connection pool.
 #[derive(Clone)]
 pub struct ClusterClient {
-    controller: ControllerClient,
+    directory: Directory,
     connector: Connector,
     /// A condition of every change of metadata.
     guard: Option<Guard>,
@@ -118,8 +126,18 @@ pub struct ClusterClient {
 
 impl ClusterClient {
     pub fn new(controller: ControllerClient, connector: Connector) -> Self {
+        Self::with_directory(Directory::Controller(controller), connector)
+    }
+
+    /// For a standalone server or any node of a cluster, of Redis, Valkey or Tercet.
+    pub async fn connect(connector: Connector, address: &str) -> Result<Self> {
+        let slot_map = SlotMap::read(connector.clone(), address).await?;
+        Ok(Self::with_directory(Directory::SlotMap(slot_map.into()), connector))
+    }
+
+    fn with_directory(directory: Directory, connector: Connector) -> Self {
         Self {
-            controller,
+            directory,
             connector,
             guard: None,
             idle_connections: Arc::default(),
@@ -132,22 +150,47 @@ impl ClusterClient {
     }
 
     fn find_owner(&self, slot: u16) -> Result<String> {
-        let topology = self.controller.get_topology();
+        let create_error = || io::Error::other(format!("slot {slot} has no owner")).into();
+        let topology = match &self.directory {
+            Directory::Controller(controller) => controller.get_topology(),
+            Directory::SlotMap(slot_map) => {
+                return slot_map.find_owner(slot).ok_or_else(create_error);
+            }
+        };
         if let Some((version, address)) = self.redirects.lock().get(&slot)
             && *version == topology.version
         {
             return Ok(address.clone());
         }
-        match topology.get_advertised_node(slot) {
-            Some((_, node)) => Ok(node.address.clone()),
-            None => Err(io::Error::other(format!("slot {slot} has no owner")).into()),
+        topology
+            .get_advertised_node(slot)
+            .map(|(_, node)| node.address.clone())
+            .ok_or_else(create_error)
+    }
+
+    fn list_live_nodes(&self) -> Result<Vec<String>> {
+        let topology = match &self.directory {
+            Directory::Controller(controller) => controller.get_topology(),
+            Directory::SlotMap(slot_map) => return slot_map.list_owners(),
+        };
+        ensure!(topology.is_fully_claimed(), io::Error::other("some slots have no owner"));
+        let nodes = topology.compute_nodes.values().filter(|node| !node.is_down);
+        Ok(nodes.map(|node| node.address.clone()).collect())
+    }
+
+    /// The controllers send their changes without a request.
+    async fn refresh_directory(&self) {
+        if let Directory::SlotMap(slot_map) = &self.directory {
+            slot_map.refresh().await;
         }
     }
 
     /// Follows `error` if it is a MOVED, because the controllers may be unreachable.
     pub(crate) fn record_redirect(&self, slot: u16, error: &anyhow::Error) {
-        if let Some(address) = error.to_string().strip_prefix(&format!("MOVED {slot} ")) {
-            let version = self.controller.get_topology().version;
+        if let Directory::Controller(controller) = &self.directory
+            && let Some(address) = error.to_string().strip_prefix(&format!("MOVED {slot} "))
+        {
+            let version = controller.get_topology().version;
             let (host, port) = address.rsplit_once(':').unwrap_or_default();
             self.redirects.lock().insert(slot, (version, format_address(host, port)));
         }
@@ -183,6 +226,7 @@ impl ClusterClient {
     pub async fn wait_for_owner_change(&self, slot: u16, address: &str) -> anyhow::Error {
         loop {
             sleep(RETRY_DELAY * 5).await;
+            self.refresh_directory().await;
             if self.find_owner(slot).is_ok_and(|owner| owner != address) {
                 return io::Error::other(format!("slot {slot} has left {address}")).into();
             }
@@ -195,6 +239,7 @@ impl ClusterClient {
         let (mut replies, mut retry) = (vec![None; pipelines.len()], Retry::default());
         while let Err(error) = self.execute_unanswered(pipelines, &mut replies).await {
             retry.wait_after(error).await?;
+            self.refresh_directory().await;
         }
         Ok(replies.into_iter().flatten().collect())
     }
@@ -287,6 +332,7 @@ impl ClusterClient {
                 Ok(replies) => return Ok(replies),
                 Err(error) => retry.wait_after(error).await?,
             }
+            self.refresh_directory().await;
         }
     }
 
@@ -295,15 +341,13 @@ impl ClusterClient {
         arguments: &[impl AsRef<[u8]>],
         kind: CallKind<'_>,
     ) -> Result<Vec<Value>> {
-        let topology = self.controller.get_topology();
-        ensure!(topology.is_fully_claimed(), io::Error::other("some slots have no owner"));
         let (mut replies, mut transient_error) = (Vec::new(), None);
-        for node in topology.compute_nodes.values().filter(|node| !node.is_down) {
+        for address in self.list_live_nodes()? {
             // A change that one node cannot make is still made through the others.
-            match self.call_node(&node.address, arguments, kind).await {
+            match self.call_node(&address, arguments, kind).await {
                 Ok(reply) => replies.push(reply),
                 Err(error) if error.is::<io::Error>() => {
-                    transient_error = Some(error.context(node.address.clone()));
+                    transient_error = Some(error.context(address));
                 }
                 Err(error) => return Err(error),
             }

@@ -13,6 +13,7 @@ mod loader;
 mod pipeline;
 mod queue;
 mod replacement;
+mod slot_map;
 mod stop_signals;
 mod stream_commands;
 mod writer;
