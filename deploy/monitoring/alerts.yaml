@@ -173,3 +173,10 @@ groups:
         annotations:
           summary: "Log records expired before they were archived"
           runbook: docs/runbook.md#the-backup-is-stale
+      - alert: TercetReaderStalled
+        expr: time() - (tercet_controller_log_reader_advance_timestamp_seconds > 0) > 600
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A change feed, export or backup has not advanced for {{ $value | humanizeDuration }}"
+          runbook: docs/runbook.md#a-reader-of-the-log-is-stalled

@@ -198,6 +198,12 @@ async fn list_candidates(
     Ok(candidates)
 }
 
+/// Returns an upper bound of the times that the matching backups can restore.
+pub async fn find_latest_time(location: &Location, selection: &Selection<'_>) -> Result<u64> {
+    let selection = Selection { time_ms: None, ..*selection };
+    Ok(list_candidates(location, &selection).await?.pop().map_or(0, |(time_ms, _)| time_ms))
+}
+
 impl Backup {
     /// Reads the manifests up to the first unreadable one. Returns `None` if the snapshot was never
     /// completed.
@@ -229,6 +235,15 @@ impl Backup {
     /// Returns the matching backup with the most recent writes, without the increments that the
     /// selected time does not need.
     pub async fn find(location: &Location, selection: &Selection<'_>) -> Result<Self> {
+        Self::find_span(location, selection, 0).await
+    }
+
+    /// Like [`Self::find`], with the further increments up to `end_ms`, or up to an earlier gap.
+    pub async fn find_span(
+        location: &Location,
+        selection: &Selection<'_>,
+        end_ms: u64,
+    ) -> Result<Self> {
         let mut candidates = list_candidates(location, selection).await?;
         let paths = Vec::from_iter(candidates.iter().map(|(_, path)| path.clone()));
         // These end with disputed times, so each can be later than any other backup.
@@ -253,7 +268,7 @@ impl Backup {
                     continue;
                 }
             }
-            if selection.time_ms.is_none_or(|time_ms| backup.limit_to(time_ms)) {
+            if selection.time_ms.is_none_or(|time_ms| backup.limit_to(time_ms, end_ms)) {
                 break Some(backup);
             }
             if let Some(error) = backup.read_error {
@@ -287,9 +302,11 @@ impl Backup {
         Ok(backup)
     }
 
-    /// Removes the increments that `time_ms` does not need. Returns whether it is restorable.
-    fn limit_to(&mut self, time_ms: u64) -> bool {
-        let covering = self.iter_time_ranges().find(|(_, range)| range.contains(&time_ms));
+    /// Removes the increments that neither time needs. Returns whether `time_ms` is restorable.
+    fn limit_to(&mut self, time_ms: u64, end_ms: u64) -> bool {
+        let covering = self.iter_time_ranges().filter(|(_, range)| range.contains(&time_ms));
+        // Of equal ones, this is the first.
+        let covering = covering.min_by_key(|(_, range)| end_ms.saturating_sub(*range.end()));
         let Some((increment, _)) = covering else { return false };
         // Format 1 has the times of the command's machine. If that was ahead, later increments
         // still have records before `time_ms`.
@@ -305,6 +322,13 @@ impl Backup {
     pub fn iter_frames(&self) -> impl Iterator<Item = (usize, &[Frame])> {
         let tail = (self.manifests.len() - 1, self.get_last_manifest().get_tail_frames());
         self.manifests.iter().map(|manifest| &manifest.frames[..]).enumerate().chain([tail])
+    }
+
+    /// Leaves out the records that were not known to be committed.
+    pub fn remove_tail(&mut self) {
+        if let Some(Manifest { extension: Some(extension), .. }) = self.manifests.last_mut() {
+            extension.tail_frames.clear();
+        }
     }
 
     pub fn get_stored_size(&self) -> ByteSize {
@@ -464,7 +488,7 @@ mod tests {
         backup.manifests[4].start_ms = 21;
         assert_eq!(backup.get_restorable_times(), [3..=20, 33..=50], "a clock was behind");
 
-        assert!(!backup.limit_to(25) && backup.limit_to(5));
+        assert!(!backup.limit_to(25, 0) && backup.limit_to(5, 0));
         assert_eq!(backup.manifests.len(), 3, "format 1 is read up to the next snapshot");
     }
 }

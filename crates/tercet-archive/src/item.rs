@@ -1,5 +1,9 @@
 //! The parts of a slot's contents, as a reader yields them and as a backup stores them.
 
+use std::fmt::{self, Display, Formatter};
+use std::num::ParseIntError;
+use std::str::FromStr;
+
 use bytes::Bytes;
 use tercet_log::{Epoch, LogPosition, Lsn, Record, RecordHeader, Slot};
 
@@ -19,6 +23,23 @@ impl From<LogPosition> for Position {
     }
 }
 
+/// `LSN@EPOCH`, or `LSN`.
+impl Display for Position {
+    fn fmt(&self, formatter: &mut Formatter) -> fmt::Result {
+        write!(formatter, "{}", self.lsn)?;
+        self.epoch.map_or(Ok(()), |Epoch(epoch)| write!(formatter, "@{epoch}"))
+    }
+}
+
+impl FromStr for Position {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (lsn, epoch) = text.split_once('@').unwrap_or((text, "0"));
+        Ok(LogPosition { lsn: lsn.parse()?, epoch: Epoch(epoch.parse()?) }.into())
+    }
+}
+
 /// One command, transaction or script. The record of a claim has no effects.
 #[derive(Clone, Debug, PartialEq)]
 pub struct LogRecord {
@@ -27,6 +48,13 @@ pub struct LogRecord {
     /// The cluster's time, or [`RecordHeader::DISPUTED_TIMESTAMP_MS`].
     pub timestamp_ms: u64,
     pub effects: Bytes,
+}
+
+impl LogRecord {
+    /// A claim's record has no effects, and can carry an uncorrected clock.
+    pub fn is_write_after(&self, time_ms: u64) -> bool {
+        self.timestamp_ms > time_ms && !self.effects.is_empty()
+    }
 }
 
 impl From<&Record> for LogRecord {

@@ -9,12 +9,14 @@
 
 #![forbid(unsafe_code)]
 
+mod arguments;
 pub mod catalog;
 mod failure;
 pub mod format;
 #[cfg(test)]
 mod golden_tests;
 mod item;
+mod key_filter;
 mod location;
 mod log;
 mod metadata_history;
@@ -22,9 +24,11 @@ mod replay;
 mod stored;
 mod table;
 
+pub use arguments::{FallbackArgs, SelectionArgs, parse_time};
 pub use failure::is_damage;
 pub use item::{Item, LogRecord, Position};
+pub use key_filter::KeyFilter;
 pub use location::{Location, LocationArgs, LocationOptions};
-pub use log::LogRange;
-pub use replay::{plan_batches, replay_batch};
+pub use log::{LogRange, find_positions_at};
+pub use replay::{ReplayedSlot, SlotContents, plan_batches, replay_batch, replay_slots};
 pub use table::{apply_effect, apply_effects, visit_keys};

@@ -1,16 +1,16 @@
-//! Finds the archived records that follow given LSNs.
+//! Finds the archived records that follow given LSNs or a given time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use futures_util::{Stream, StreamExt};
 use tercet_cluster::ClusterId;
 use tercet_log::{Lsn, Slot};
 
-use crate::catalog::{Backup, find_last_increment, find_latest_path, read_checkpoint};
+use crate::catalog::{Backup, Selection, find_last_increment, find_latest_path, read_checkpoint};
 use crate::format::{SlotGroup, get_slot_group};
 use crate::replay::read_extents;
-use crate::{Item, Location, is_damage};
+use crate::{Item, Location, Position, is_damage};
 
 /// The increments of one backup from some number on.
 pub struct LogRange {
@@ -74,4 +74,46 @@ impl LogRange {
         read_extents(location, &self.backup.name, increments, move |group| groups.contains(&group))
             .flat_map(|extent| futures_util::stream::iter(extent.decode_frames()))
     }
+}
+
+/// Returns the position of each of `slots` before its first write after `time_ms`.
+pub async fn find_positions_at(
+    location: &Location,
+    cluster_id: ClusterId,
+    slots: BTreeSet<Slot>,
+    time_ms: u64,
+) -> Result<BTreeMap<Slot, Position>> {
+    let selection = Selection { name: None, cluster_id: Some(cluster_id), time_ms: Some(time_ms) };
+    let backup = Backup::find(location, &selection).await?;
+    let mut manifests = backup.manifests.iter().enumerate().rev();
+    let start = manifests.find_map(|(increment, manifest)| {
+        let index = manifest.lsn_index.as_ref().filter(|_| manifest.end_ms <= time_ms)?;
+        let find_position = |&slot: &Slot| {
+            Some((slot, Position { lsn: *index.get(usize::from(slot))?, epoch: None }))
+        };
+        Some((increment + 1, slots.iter().map(find_position).collect::<Option<BTreeMap<_, _>>>()?))
+    });
+    let (first_increment, mut positions) = start
+        .with_context(|| format!("backup {} is from before cluster version 6", backup.name))?;
+    let mut open_slots = slots.clone();
+    let range = LogRange { backup, first_increment, slots };
+    let mut frames = std::pin::pin!(range.read_items(location));
+    while let Some(items) = frames.next().await {
+        for item in items? {
+            let Item::Record(record) = item else { continue };
+            let (slot, lsn) = (record.slot, record.position.lsn);
+            if record.is_write_after(time_ms) {
+                open_slots.remove(&slot);
+            } else if open_slots.contains(&slot)
+                && let Some(previous) = positions.insert(slot, record.position)
+            {
+                ensure!(
+                    lsn == previous.lsn + 1,
+                    "LSN {lsn} of slot {slot} does not follow LSN {}",
+                    previous.lsn
+                );
+            }
+        }
+    }
+    Ok(positions)
 }

@@ -97,6 +97,21 @@ where
     stream::iter(extents).buffered(MAX_CONCURRENT_READS)
 }
 
+/// What a replay builds for one slot.
+pub trait SlotContents {
+    /// Takes the snapshot, and then the records up to the time.
+    fn apply_effects(&mut self, effects: &[u8]) -> Result<()>;
+
+    /// Takes the further records.
+    fn add_later_record(&mut self, _record: LogRecord) {}
+}
+
+impl SlotContents for SlotTable {
+    fn apply_effects(&mut self, effects: &[u8]) -> Result<()> {
+        apply_effects(self, effects)
+    }
+}
+
 /// Returns the state of each of `slots` that is in `groups`, at `time_ms`.
 pub async fn replay_batch(
     location: &Location,
@@ -106,13 +121,23 @@ pub async fn replay_batch(
     time_ms: u64,
     hasher: KeyHasher,
 ) -> Result<Vec<(Slot, SlotTable)>> {
-    let mut replay = Replay {
-        time_ms,
-        hasher,
-        slots: BTreeMap::new(),
-        snapshots: BTreeMap::new(),
-        max_timestamp_ms: 0,
-    };
+    let slots = slots.iter().copied().filter(|&slot| groups.contains(&get_slot_group(slot)));
+    let states =
+        replay_slots(location, backup, &slots.collect(), time_ms, || SlotTable::new(hasher))
+            .await?;
+    Ok(states.into_iter().map(|(slot, state)| (slot, state.contents)).collect())
+}
+
+/// Returns the state of each of `slots` at `time_ms`.
+pub async fn replay_slots<T: SlotContents>(
+    location: &Location,
+    backup: &Backup,
+    slots: &BTreeSet<Slot>,
+    time_ms: u64,
+    create_contents: impl Fn() -> T,
+) -> Result<BTreeMap<Slot, ReplayedSlot<T>>> {
+    let mut replay = Replay::new(time_ms, create_contents);
+    let groups: BTreeSet<SlotGroup> = slots.iter().copied().map(get_slot_group).collect();
     let mut extents =
         read_extents(location, &backup.name, backup.iter_frames(), |group| groups.contains(&group));
     let mut last_needed_increment = None;
@@ -136,36 +161,40 @@ pub async fn replay_batch(
             last_needed_increment.get_or_insert(increment + 1);
         }
     }
-    let (actual_count, expected_count) = (
-        replay.slots.len(),
-        slots.iter().filter(|&&slot| groups.contains(&get_slot_group(slot))).count(),
-    );
+    let (actual_count, expected_count) = (replay.slots.len(), slots.len());
     ensure!(
         actual_count == expected_count,
         "slot groups {groups:?} have {actual_count} snapshots instead of {expected_count}"
     );
-    Ok(replay.slots.into_iter().map(|(slot, state)| (slot, state.table)).collect())
+    Ok(replay.slots)
 }
 
-struct SlotState {
-    table: SlotTable,
-    lsn: Lsn,
-    /// A record was later than `time_ms`. Its successors are skipped whatever their timestamps,
-    /// since a new owner's clock can be behind, and the result must be a prefix of the log.
-    is_past_time: bool,
+pub struct ReplayedSlot<T> {
+    pub contents: T,
+    pub snapshot_lsn: Lsn,
+    /// Of the last record that was applied.
+    pub applied_lsn: Lsn,
+    /// Of the last record that was read. Once one is later than the time, its successors are not applied
+    /// whatever their timestamps, since a new owner's clock can be behind, and the result must be a prefix of the log.
+    pub last_lsn: Lsn,
 }
 
-struct Replay {
+struct Replay<T, F> {
     time_ms: u64,
-    hasher: KeyHasher,
-    slots: BTreeMap<Slot, SlotState>,
+    create_contents: F,
+    slots: BTreeMap<Slot, ReplayedSlot<T>>,
     /// Snapshots that have not ended.
-    snapshots: BTreeMap<Slot, SlotTable>,
+    snapshots: BTreeMap<Slot, T>,
     /// Of the records with effects.
     max_timestamp_ms: u64,
 }
 
-impl Replay {
+impl<T: SlotContents, F: Fn() -> T> Replay<T, F> {
+    fn new(time_ms: u64, create_contents: F) -> Self {
+        let (slots, snapshots) = Default::default();
+        Self { time_ms, create_contents, slots, snapshots, max_timestamp_ms: 0 }
+    }
+
     fn apply_extent(&mut self, extent: Extent, slots: &BTreeSet<Slot>) -> Result<()> {
         let damage = describe_damage(&extent.name);
         for items in extent.decode_frames() {
@@ -181,37 +210,34 @@ impl Replay {
         let slot = item.slot();
         let describe_missing = || format!("slot {slot} has no snapshot");
         match item {
-            Item::SnapshotStart { .. } => {
-                _ = self.snapshots.insert(slot, SlotTable::new(self.hasher))
-            }
-            Item::Effects { effects, .. } => apply_effects(
-                self.snapshots.get_mut(&slot).with_context(describe_missing)?,
-                &effects,
-            )?,
+            Item::SnapshotStart { .. } => _ = self.snapshots.insert(slot, (self.create_contents)()),
+            Item::Effects { effects, .. } => self
+                .snapshots
+                .get_mut(&slot)
+                .with_context(describe_missing)?
+                .apply_effects(&effects)?,
             Item::SnapshotEnd { position: Position { lsn, .. }, .. } => {
-                let table = self.snapshots.remove(&slot).with_context(describe_missing)?;
-                self.slots.insert(slot, SlotState { table, lsn, is_past_time: false });
+                let contents = self.snapshots.remove(&slot).with_context(describe_missing)?;
+                let state =
+                    ReplayedSlot { contents, snapshot_lsn: lsn, applied_lsn: lsn, last_lsn: lsn };
+                self.slots.insert(slot, state);
             }
-            Item::Record(LogRecord {
-                position: Position { lsn, .. },
-                timestamp_ms,
-                effects,
-                ..
-            }) => {
+            Item::Record(record) => {
                 let state = self.slots.get_mut(&slot).with_context(describe_missing)?;
+                let lsn = record.position.lsn;
+                let previous_lsn = std::mem::replace(&mut state.last_lsn, lsn);
                 ensure!(
-                    lsn == state.lsn + 1,
-                    "LSN {lsn} of slot {slot} does not follow LSN {}",
-                    state.lsn
+                    lsn == previous_lsn + 1,
+                    "LSN {lsn} of slot {slot} does not follow LSN {previous_lsn}"
                 );
-                state.lsn = lsn;
-                // A claim's record has no effects, and can carry an uncorrected clock.
-                if !effects.is_empty() {
-                    state.is_past_time |= timestamp_ms > self.time_ms;
-                    self.max_timestamp_ms = self.max_timestamp_ms.max(timestamp_ms);
+                if record.is_write_after(self.max_timestamp_ms) {
+                    self.max_timestamp_ms = record.timestamp_ms;
                 }
-                if !state.is_past_time {
-                    apply_effects(&mut state.table, &effects)?;
+                if state.applied_lsn < previous_lsn || record.is_write_after(self.time_ms) {
+                    state.contents.add_later_record(record);
+                } else {
+                    state.applied_lsn = lsn;
+                    state.contents.apply_effects(&record.effects)?;
                 }
             }
         }
@@ -233,13 +259,7 @@ mod tests {
 
     #[test]
     fn replays_a_gap_free_prefix_after_the_completed_snapshot() {
-        let mut replay = Replay {
-            time_ms: 100,
-            hasher: KeyHasher::new(2),
-            slots: BTreeMap::new(),
-            snapshots: BTreeMap::new(),
-            max_timestamp_ms: 0,
-        };
+        let mut replay = Replay::new(100, || SlotTable::new(KeyHasher::new(2)));
         let create_record = |lsn, timestamp_ms, key: &str| {
             let effects = if key.is_empty() { Bytes::new() } else { encode_set(key) };
             Item::Record(LogRecord {
@@ -263,7 +283,7 @@ mod tests {
         items.into_iter().try_for_each(|item| replay.apply_item(item)).unwrap();
         assert!(replay.apply_item(create_record(13, 99, "after a gap")).is_err());
 
-        let (mut table, mut effects) = (replay.slots.remove(&1).unwrap().table, Vec::new());
+        let (mut table, mut effects) = (replay.slots.remove(&1).unwrap().contents, Vec::new());
         assert_eq!(table.key_count(), 2);
         for key in ["snapshot", "on time"] {
             assert_eq!(table.begin(0, &mut effects).contains_key(key.as_bytes()), Ok(true));

@@ -45,13 +45,13 @@ async fn select_mode(args: &ExportArgs) -> Result<()> {
             .await
         }
         (None, Some(address)) => {
-            let shards = Shard::discover_all(&args.create_target_connector()?, address)
+            let shards = Shard::discover_all(&args.target_access.create_connector()?, address)
                 .await
                 .with_context(|| format!("cannot use --target {address}"))?;
             if args.verify {
                 return verify(Peer::Shards(shards)).await;
             }
-            let source = Source { archive: args.open_backup_location().await?, ..source };
+            let source = Source { archive: args.fallback.open_location().await?, ..source };
             live::export_live(args, shards, source, &client).await
         }
         (None, None) => bail!("pass --rdb FILE or --target HOST:PORT"),

@@ -10,9 +10,11 @@ mod progress;
 pub mod rdb_input;
 pub mod replication;
 mod standalone;
+mod target_args;
 pub mod topology;
 pub mod upstream;
 pub mod verify;
 
 pub use libraries::Libraries;
 pub use progress::{print_line, run_with_progress};
+pub use target_args::TargetArgs;

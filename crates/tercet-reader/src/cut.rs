@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tercet_archive::{LogRecord, Position};
+use tercet_archive::LogRecord;
 use tercet_log::{Lsn, Slot};
 
 /// Leaves each slot's records from the first one after `time_ms` on to the next round. Otherwise a
@@ -17,14 +17,15 @@ pub struct Cut {
 
 impl Cut {
     pub(crate) fn excludes(&self, record: &LogRecord) -> bool {
-        let LogRecord { slot, position: Position { lsn, .. }, timestamp_ms, effects } = record;
-        // A claim's record has no effects, and can carry an uncorrected clock.
-        *timestamp_ms > self.time_ms && !effects.is_empty() && Some(lsn) > self.min_lsns.get(slot)
+        record.is_write_after(self.time_ms)
+            && Some(&record.position.lsn) > self.min_lsns.get(&record.slot)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tercet_archive::Position;
+
     use super::*;
 
     #[test]

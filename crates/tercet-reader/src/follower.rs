@@ -2,7 +2,8 @@
 //!
 //! The follower alternates between two phases. A round catches up, and has all the rules for failures.
 //! Then one replica of each slot pushes its records, while probes of a quorum check that none lags.
-//! Whatever else happens ends that phase, and is left to the next round.
+//! Whatever else happens ends that phase, and is left to the next round. Neither phase waits for a
+//! slot without an owner: its uncommitted records delay only [`Batch::complete_time`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -76,6 +77,20 @@ struct Target {
     lsns: Vec<(Slot, Lsn)>,
 }
 
+impl Target {
+    /// Fails if another replica has one of the awaited records. The others need a new owner.
+    fn check_stall(&self, answers: &BTreeMap<Slot, Probes>, slots: &Slots) -> Result<()> {
+        for &(slot, lsn) in &self.lsns {
+            let readable_lsn = lsn.min(answers[&slot].find_commit_lsn());
+            ensure!(
+                slots[&slot].read_lsn >= Some(readable_lsn),
+                "slot {slot} lags by {STALL_TIMEOUT:?}"
+            );
+        }
+        Ok(())
+    }
+}
+
 struct Following {
     source: Source,
     sender: BatchSender,
@@ -91,14 +106,18 @@ impl Following {
             takes_snapshots: false,
             verifies_positions,
             reads_complete_slots: true,
+            omits_tails: true,
             ..RoundOptions::default()
         };
         let create_sink = || self.sender.create_sink();
         loop {
             let start_time = Instant::now();
-            positions = self.source.read_slots(&positions, &options, create_sink).await?.positions;
-            options.verifies_positions = false;
-            self.sender.send_batch(Vec::new(), Some(start_time)).await?;
+            let round = self.source.read_slots(&positions, &options, create_sink).await?;
+            (positions, options.verifies_positions) = (round.positions, false);
+            let is_read =
+                |(slot, &lsn)| positions[slot].is_some_and(|position| position.lsn >= lsn);
+            let is_complete = round.end_lsns.iter().all(is_read);
+            self.sender.send_batch(Vec::new(), is_complete.then_some(start_time)).await?;
             let topology = self.source.controller.get_topology();
             if topology.get_cluster_version() >= FOLLOW_LOG_VERSION {
                 let start_slot = |(&slot, &position)| (slot, SlotProgress::new(position));
@@ -154,7 +173,8 @@ impl Following {
         let slot_numbers: Arc<[Slot]> = slots.keys().copied().collect();
         let mut probe_time = Instant::now();
         loop {
-            if probes.is_empty() && target.is_none() {
+            let is_stalled = probe_time.elapsed() >= STALL_TIMEOUT;
+            if probes.is_empty() && (target.is_none() || is_stalled) {
                 probe_time = Instant::now().max(probe_time + PROBE_INTERVAL);
                 let (source, slot_numbers) = (self.source.clone(), slot_numbers.clone());
                 probes.spawn(async move {
@@ -168,9 +188,14 @@ impl Following {
             let result = tokio::select! {
                 Some(item) = items.next() => item.and_then(|item| accept_item(item, slots, &mut records)),
                 Some(answers) = probes.join_next() => {
-                    find_target_lsns(&answers?, slots).map(|lsns| target = Some(Target { time: probe_time, lsns }))
+                    let answers = answers?;
+                    target.take().map_or(Ok(()), |target| target.check_stall(&answers, slots))?;
+                    find_target_lsns(&answers, slots).map(|lsns| target = Some(Target { time: probe_time, lsns }))
                 }
-                () = sleep_until(probe_time + STALL_TIMEOUT) => bail!("a slot lags by {STALL_TIMEOUT:?}"),
+                () = sleep_until(probe_time + STALL_TIMEOUT) => {
+                    ensure!(probes.is_empty(), "a slot has had no quorum for {STALL_TIMEOUT:?}");
+                    Ok(())
+                }
             };
             // One slot that lags is enough, so this does not look at all of them for each message.
             let is_reached = |target: &mut Target| {

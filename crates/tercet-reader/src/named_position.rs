@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tercet_cluster::{READER_POSITION_VERSION, ReaderPosition};
+use tercet_cluster::{ControllerError, READER_POSITION_VERSION, ReaderPosition};
 use tercet_controller_client::ControllerClient;
 use tercet_loader::CONTROLLER_TIMEOUT;
 use tokio::sync::watch;
@@ -21,7 +21,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_hours(1);
 /// report is only logged.
 pub struct NamedPosition {
     controller: ControllerClient,
-    key: String,
+    name: String,
     complete_time: watch::Sender<Option<Instant>>,
     reporter: JoinSet<()>,
 }
@@ -33,7 +33,7 @@ impl NamedPosition {
         let (key, mut reporter) = (ReaderPosition::format_key(name), JoinSet::new());
         let mut state = Reporter {
             source: source.clone(),
-            key: key.clone(),
+            key,
             report_time: None,
             advance_time: Instant::now(),
         };
@@ -45,7 +45,12 @@ impl NamedPosition {
                 state.report_if_due(complete_time).await;
             }
         });
-        Self { controller: source.controller.clone(), key, complete_time, reporter }
+        Self {
+            controller: source.controller.clone(),
+            name: name.to_owned(),
+            complete_time,
+            reporter,
+        }
     }
 
     /// Declares that the reader needs no write that was acknowledged before `complete_time`, even after a crash.
@@ -56,22 +61,28 @@ impl NamedPosition {
     /// Releases the log of a reader that will not return.
     pub async fn remove(mut self) {
         self.reporter.shutdown().await;
-        let remove = async {
-            let revision = self
-                .controller
-                .read_topology()
-                .await
-                .metadata
-                .get(&self.key)
-                .map(|entry| entry.revision);
-            match revision {
-                Some(_) => self.controller.swap_metadata(self.key.clone(), revision, None).await,
-                None => Ok(()),
-            }
-        };
-        if !matches!(timeout(CONTROLLER_TIMEOUT, remove).await, Ok(Ok(()))) {
-            tracing::warn!("cannot remove {}; it expires within a day", self.key);
+        if let Err(error) = Self::remove_name(&self.controller, &self.name).await {
+            tracing::warn!("{error:#}; it expires within a day");
         }
+    }
+
+    /// Returns whether the name existed. A reader that still runs stores it again.
+    pub async fn remove_name(controller: &ControllerClient, name: &str) -> Result<bool> {
+        let key = ReaderPosition::format_key(name);
+        let remove = async {
+            let mut has_existed = false;
+            while let Some(entry) = controller.read_topology().await.metadata.get(&key) {
+                has_existed = true;
+                match controller.swap_metadata(key.clone(), Some(entry.revision), None).await {
+                    Ok(()) => break,
+                    Err(ControllerError::RevisionMismatch) => {}
+                    Err(error) => return Err(error.into()),
+                }
+            }
+            anyhow::Ok(has_existed)
+        };
+        let result = timeout(CONTROLLER_TIMEOUT, remove).await.context("no answer").flatten();
+        result.with_context(|| format!("cannot remove reader {name:?} from the controllers"))
     }
 }
 

@@ -11,7 +11,7 @@ use tercet_archive::Position;
 use tercet_cluster::Topology;
 use tercet_loader::Retry;
 use tercet_log::message::{LogProbe, ReadItem, ReadOperation, Trust};
-use tercet_log::{LogPosition, NodeId, QUORUM_SIZE, Slot, SlotRange};
+use tercet_log::{LogPosition, Lsn, NodeId, QUORUM_SIZE, Slot, SlotRange};
 use tokio::time::timeout;
 
 use crate::Source;
@@ -31,6 +31,11 @@ impl Probes {
         self.find_log_end()?;
         let (_, probe) = self.iter_readable().max_by_key(|(_, probe)| probe.commit_lsn)?;
         Some(Position { lsn: probe.commit_lsn, epoch: probe.history.find_epoch(probe.commit_lsn) })
+    }
+
+    /// The last LSN that a replica knows to be committed.
+    pub fn find_commit_lsn(&self) -> Lsn {
+        self.iter_readable().map(|(_, probe)| probe.commit_lsn).max().unwrap_or(0)
     }
 
     /// A stale replica refuses reads.

@@ -37,7 +37,7 @@ pub struct SlotProgress {
     /// The replicas of the last two requests, the latest last.
     pub previous_nodes: [Option<NodeId>; 2],
     pub min_snapshot_lsn: Lsn,
-    /// [`Round::tail_items`](crate::Round::tail_items) has the records after `read_lsn`.
+    /// The records after `read_lsn` are not known to be committed, and the round does not wait for them.
     pub has_tail: bool,
     /// The [`Cut`](crate::Cut) excludes the next record.
     pub is_cut: bool,
@@ -103,8 +103,8 @@ impl SlotProgress {
     /// Whether the log that ends at `end` lacks the last record that was read. That takes a loss of
     /// committed records, after which their LSNs are reused.
     pub fn has_diverged(&self, probes: &Probes, end: LogPosition) -> bool {
-        let (Some(lsn), Some(epoch)) = (self.read_lsn, self.read_epoch) else { return false };
-        end.lsn < lsn || self.find_logged_epoch(probes, end).is_some_and(|logged| logged != epoch)
+        let epochs = self.read_epoch.zip(self.find_logged_epoch(probes, end));
+        self.read_lsn > Some(end.lsn) || epochs.is_some_and(|(read, logged)| read != logged)
     }
 
     /// The epoch at `read_lsn` of the log that ends at `end`, unless its history has been pruned.
@@ -170,6 +170,8 @@ impl SlotProgress {
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub enum Stall {
     None,
+    /// At least `COMMIT_TIMEOUT`.
+    Commit,
     /// At least `STALL_TIMEOUT`.
     Short,
     /// At least half of `retry_timeout` too.

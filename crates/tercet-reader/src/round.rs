@@ -1,6 +1,7 @@
 //! A *round* reads slots until each is past the writes that were acknowledged before it started.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,9 @@ use crate::{Cut, Source};
 
 /// After this time without progress, a round stops waiting for a lagging replica or for an owner.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A record that has not committed after this time may belong to a slot without an owner.
+const COMMIT_TIMEOUT: Duration = Duration::from_millis(50);
+const LOG_READ_INTERVAL: Duration = Duration::from_secs(2);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -33,6 +37,8 @@ pub struct RoundOptions {
     pub reads_complete_slots: bool,
     /// Whether the round may end with [`Round::tail_items`] instead of waiting for an owner.
     pub reads_tails: bool,
+    /// Whether the round may end without such records, and so before [`Round::end_lsns`].
+    pub omits_tails: bool,
     /// Whether the records at the positions are read again if no epoch history covers them. That
     /// can take a pass over the whole WAL, so it is for the positions of an earlier process.
     pub verifies_positions: bool,
@@ -48,9 +54,17 @@ impl Default for RoundOptions {
             log_read_interval: None,
             reads_complete_slots: false,
             reads_tails: false,
+            omits_tails: false,
             verifies_positions: false,
             cut: None,
         }
+    }
+}
+
+impl RoundOptions {
+    /// For a round that may take long, because of its snapshots.
+    pub fn for_copy(verifies_positions: bool) -> Self {
+        Self { log_read_interval: Some(LOG_READ_INTERVAL), verifies_positions, ..Self::default() }
     }
 }
 
@@ -61,6 +75,19 @@ pub trait ItemSink: Send + 'static {
     fn add_item(&mut self, item: Item) -> impl Future<Output = Result<()>> + Send;
 
     fn finish(self) -> impl Future<Output = Result<Self::Output>> + Send;
+}
+
+/// Discards the items.
+impl ItemSink for () {
+    type Output = ();
+
+    async fn add_item(&mut self, _: Item) -> Result<()> {
+        Ok(())
+    }
+
+    async fn finish(self) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// The records after a slot's position cannot be read, so it needs a snapshot.
@@ -84,6 +111,21 @@ pub struct Round<T> {
 }
 
 impl Source {
+    /// Returns the positions between the writes that were acknowledged before this call and those that start
+    /// after it. A slot without an owner can have an earlier one.
+    pub async fn read_present_positions(
+        &self,
+        slots: RangeInclusive<Slot>,
+    ) -> Result<BTreeMap<Slot, Position>> {
+        // A replica learns of a commit later than the client does.
+        let committed = self.read_committed_positions().await?;
+        let start = slots.map(|slot| (slot, Some(committed[&slot]))).collect();
+        let options =
+            RoundOptions { takes_snapshots: false, omits_tails: true, ..RoundOptions::default() };
+        let positions = self.read_slots(&start, &options, || ()).await?.positions;
+        Ok(positions.into_iter().filter_map(|(slot, position)| Some((slot, position?))).collect())
+    }
+
     /// Advances each slot past the writes that were acknowledged before this call. A slot gets a snapshot if
     /// its next record cannot be read, or if its log no longer has the record at its position.
     pub async fn read_slots<S: ItemSink>(
@@ -129,7 +171,8 @@ impl Source {
                 sleep(progress_time.elapsed().clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
             }
             let stall = match progress_time.elapsed() {
-                duration if duration < STALL_TIMEOUT => Stall::None,
+                duration if duration < COMMIT_TIMEOUT => Stall::None,
+                duration if duration < STALL_TIMEOUT => Stall::Commit,
                 duration if duration < self.retry_timeout / 2 => Stall::Short,
                 _ => Stall::Long,
             };
@@ -218,9 +261,16 @@ impl Source {
             if progress.is_complete() && (!was_complete || progress.read_lsn >= Some(end.lsn)) {
                 continue;
             }
+            if options.omits_tails
+                && stall >= Stall::Commit
+                && !progress.needs_verification
+                && progress.read_lsn >= Some(probes.find_commit_lsn())
+            {
+                progress.has_tail = true;
+                continue;
+            }
             if options.reads_tails && stall >= Stall::Short && !was_complete {
-                let commit_lsns = probes.iter_readable().map(|(_, probe)| probe.commit_lsn);
-                min_lsn = min_lsn.min(commit_lsns.max().unwrap_or(0));
+                min_lsn = min_lsn.min(probes.find_commit_lsn());
                 if let Some(read_lsn) = progress.read_lsn.filter(|&lsn| lsn >= min_lsn) {
                     let mut holders = probes;
                     holders.0.retain(|(_, probe)| probe.get_last_position() == end);

@@ -16,7 +16,7 @@ use toml::{Table, Value};
 
 const VARIABLE_PREFIX: &str = "TERCET_";
 /// Flags whose absence widens what a command changes.
-const SELECTOR_FLAGS: [&str; 2] = ["key", "hash-tag"];
+const SELECTOR_FLAGS: [&str; 3] = ["key", "hash-tag", "match"];
 
 /// Gives each flag a variable: `--max-memory` gets `TERCET_MAX_MEMORY`.
 pub fn add_environment_variables(command: Command) -> Command {

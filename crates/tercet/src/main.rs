@@ -76,6 +76,12 @@ enum Command {
     Restore(tercet_backup::RestoreArgs),
     /// List backups and the times that they can restore
     ListBackups(tercet_backup::ListBackupsArgs),
+    /// Print a key's value or history from a backup
+    Inspect(tercet_changes::InspectArgs),
+    /// Print every change as a JSON line, or append it to a stream
+    Changes(tercet_changes::ChangesArgs),
+    /// Stop retaining the log for a feed, export or backup that will not resume
+    RemoveReader(tercet_changes::RemoveReaderArgs),
     /// Create the certificates and password that a cluster needs beyond loopback
     CreateCredentials(tercet_net::CreateCredentialsArgs),
 }
@@ -126,6 +132,9 @@ fn run_command() -> anyhow::Result<()> {
             tercet_backup::run_restore(arguments, tercet_compute::convert_restored_value)
         }
         Command::ListBackups(arguments) => tercet_backup::run_list_backups(arguments),
+        Command::Inspect(arguments) => tercet_changes::run_inspect(arguments),
+        Command::Changes(arguments) => tercet_changes::run_changes(arguments),
+        Command::RemoveReader(arguments) => tercet_changes::run_remove_reader(arguments),
         Command::CreateCredentials(arguments) => Ok(tercet_net::run_create_credentials(arguments)?),
     }
 }

@@ -1,6 +1,5 @@
 //! `tercet restore` and `tercet list-backups`.
 
-mod key_filter;
 mod keys;
 mod list;
 mod metadata;
@@ -8,17 +7,14 @@ mod report;
 
 use std::io::Write;
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
-use key_filter::KeyFilter;
 use keys::KeyRestore;
 pub use list::{ListBackupsArgs, run_list_backups};
 use metadata::{ConvertValue, restore_metadata};
 use report::Report;
-use tercet_archive::catalog::{Backup, Selection};
-use tercet_archive::{Location, LocationArgs};
-use tercet_cluster::ClusterId;
+use tercet_archive::catalog::Backup;
+use tercet_archive::{KeyFilter, Location, LocationArgs, SelectionArgs, parse_time};
 use tercet_loader::{
     ClientArgs, ClusterClient, Connector, Loader, LoaderConfig, connect_to_cluster,
 };
@@ -36,13 +32,8 @@ pub struct RestoreArgs {
     #[command(flatten)]
     location: LocationArgs,
 
-    /// Backup to restore, as `tercet list-backups` shows it [default: the one with the latest writes]
-    #[arg(long, value_name = "NAME")]
-    backup_name: Option<String>,
-
-    /// Cluster whose backups to use; required if the location has backups of several
-    #[arg(long, value_name = "ID", value_parser = parse_cluster_id)]
-    cluster_id: Option<ClusterId>,
+    #[command(flatten)]
+    selection: SelectionArgs,
 
     /// Restore the state at this UTC time, such as 2027-01-08T12:30:00.250Z [default: the latest]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
@@ -64,7 +55,7 @@ pub struct RestoreArgs {
     dry_run: bool,
 
     /// Also replace the ACL users and CONFIG settings
-    #[arg(long)]
+    #[arg(long, conflicts_with_all = ["key", "hash_tag"])]
     users_and_settings: bool,
 
     /// Slot ranges to restore concurrently
@@ -84,26 +75,11 @@ impl RestoreArgs {
     }
 }
 
-fn parse_time(text: &str) -> Result<u64> {
-    let time = humantime::parse_rfc3339(text).ok();
-    let time = time.context("expected a UTC time, such as 2027-01-08T12:30:00.250Z")?;
-    Ok(time.duration_since(UNIX_EPOCH)?.as_millis().try_into()?)
-}
-
-fn parse_cluster_id(text: &str) -> Result<ClusterId> {
-    let id = u64::from_str_radix(text, 16);
-    id.map(ClusterId).context("expected 16 hexadecimal digits, as `tercet list-backups` shows them")
-}
-
 pub fn run_restore(args: RestoreArgs, convert_value: ConvertValue) -> Result<()> {
     let runtime = Runtime::new()?;
     let result = runtime.block_on(async {
         let location = Location::open(&args.location, false)?;
-        let selection = Selection {
-            name: args.backup_name.as_deref(),
-            cluster_id: args.cluster_id,
-            time_ms: args.time,
-        };
+        let selection = args.selection.select_time(args.time);
         let backup = Arc::new(Backup::find(&location, &selection).await?);
         let report = restore_backup(&args, location, backup.clone(), convert_value).await?;
         Ok(writeln!(std::io::stdout(), "{}", report.format_summary(&args, &backup.name))?)

@@ -34,8 +34,6 @@ use writer::{TargetSink, Writer};
 
 use crate::ExportArgs;
 
-/// Snapshots pause this often, so that the logs of copied slots are read before they expire.
-const LOG_READ_INTERVAL: Duration = Duration::from_secs(2);
 /// A cut-over is refused unless Tercet has taken no write for this long.
 const QUIET_PERIOD: Duration = Duration::from_millis(200);
 const CLIENT_WRITE_ERROR: &str = "clients still write to Tercet";
@@ -197,11 +195,7 @@ impl Export<'_> {
     async fn catch_up(&self) -> Result<()> {
         let (start, writer) = (Instant::now(), &self.writer);
         writer.counted_keys.lock().clear();
-        let options = RoundOptions {
-            log_read_interval: Some(LOG_READ_INTERVAL),
-            verifies_positions: self.complete_time.get().is_none(),
-            ..RoundOptions::default()
-        };
+        let options = RoundOptions::for_copy(self.complete_time.get().is_none());
         let create_sink = || TargetSink::new(writer.clone());
         writer.source.read_slots(&writer.get_positions(), &options, create_sink).await?;
         self.record_completion(start);

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use sha1::{Digest, Sha1};
 use tercet_loader::{Pipeline, get_hash_tag};
-use tercet_log::{Epoch, Slot};
+use tercet_log::Slot;
 use tercet_migration::topology::Shard;
 use tercet_reader::Position;
 use tercet_resp::{Protocol, ReplyWriter, SLOT_COUNT};
@@ -74,9 +74,8 @@ impl MarkerFormat {
         )
     }
 
-    pub fn format_position(&self, Position { lsn, epoch }: Position) -> Marker {
-        let suffix = epoch.map(|Epoch(epoch)| format!("@{epoch}")).unwrap_or_default();
-        Marker(format!("{}:{lsn}{suffix}", self.cluster_id))
+    pub fn format_position(&self, position: Position) -> Marker {
+        Marker(format!("{}:{position}", self.cluster_id))
     }
 
     /// Returns a marker that has never been used, and that stands for no LSN.
@@ -89,9 +88,7 @@ impl MarkerFormat {
     }
 
     pub fn parse_position(&self, marker: &Marker) -> Option<Position> {
-        let mut numbers = marker.0.strip_prefix(&self.cluster_id)?.strip_prefix(':')?.split('@');
-        let lsn = numbers.next()?.parse().ok()?;
-        Some(Position { lsn, epoch: numbers.next().and_then(|text| text.parse().ok()).map(Epoch) })
+        marker.0.strip_prefix(&self.cluster_id)?.strip_prefix(':')?.parse().ok()
     }
 
     /// Adds a call that executes `commands` if the marker is `expected` and `requirements` hold.

@@ -5,9 +5,10 @@ use std::fs;
 use std::path::Path;
 
 /// Nodes neither send nor store what these crates serialize.
-const EXEMPT_CRATES: [&str; 6] = [
+const EXEMPT_CRATES: [&str; 7] = [
     "tercet",
     "tercet-bench",
+    "tercet-changes",
     "tercet-chaos",
     "tercet-compatibility",
     "tercet-golden",

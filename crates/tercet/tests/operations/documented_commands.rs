@@ -7,8 +7,10 @@ fn each_command_in_the_manual_has_the_flags_shown() {
     let mut command_count = 0;
     for page in [
         "backup",
+        "changes",
         "deployment",
         "export",
+        "inspect",
         "limits",
         "migration",
         "monitoring",

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# Measures a follower's lag, rate and CPU time, and the servers' latency and CPU time with and without it.
+# Measures the change feed's lag, rate and CPU time, and the servers' latency and CPU time with and without it.
 # Usage: [RATE=300000] [REPEAT=3] [DURATION=10] benchmark.sh [WORKLOAD_FLAG...]
-# Needs tercet, tercet-bench and the example follow_benchmark on PATH. Data is written to $TMPDIR, and
+# Needs tercet, tercet-bench and the example measure_lag on PATH. Data is written to $TMPDIR, and
 # ports start at $PORT.
 set -euo pipefail
 port=${PORT:-7000}
@@ -31,12 +31,19 @@ measure_latency() {
   echo "storage CPU $((($(read_storage_cpu_time) - start_time) * 10)) ms"
 }
 
+# The feed ends with an error when its reader exits.
+follow_changes() {
+  { tercet changes --controllers "127.0.0.1:$((port + 20))" --position-file position 2>changes.log || true; } |
+    measure_lag --warmup 3s --duration "$((duration - 2))s"
+}
+
 measure_latency warm-up >/dev/null
-TIMEFORMAT='  follower CPU %U + %S s'
+TIMEFORMAT='  CPU of the feed and its reader %U + %S s'
 for _ in $(seq "${REPEAT:-3}"); do
   measure_latency alone
-  (time follow_benchmark --controllers "127.0.0.1:$((port + 20))" --warmup 3s --duration "$((duration - 1))s") &>follower.log &
+  rm -f position
+  (time follow_changes) &>feed.log &
   measure_latency followed
   wait $!
-  cat follower.log
+  cat feed.log
 done

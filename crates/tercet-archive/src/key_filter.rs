@@ -1,4 +1,4 @@
-//! `--key` and `--hash-tag`: the restore of a few keys.
+//! `--key` and `--hash-tag`: a few keys of a backup.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -14,12 +14,12 @@ const KEY_FLAG: &str = "--key";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct KeyFilter {
-    /// Restore only this key; may be repeated
-    #[arg(long, value_name = "KEY", conflicts_with = "users_and_settings")]
+    /// Select only this key; may be repeated
+    #[arg(long, value_name = "KEY")]
     key: Vec<OsString>,
 
-    /// Restore only the keys with this hash tag, given without its braces; may be repeated
-    #[arg(long, value_name = "TAG", conflicts_with = "users_and_settings", value_parser = OsStringValueParser::new().try_map(check_hash_tag))]
+    /// Select only the keys with this hash tag, given without its braces; may be repeated
+    #[arg(long, value_name = "TAG", value_parser = OsStringValueParser::new().try_map(check_hash_tag))]
     hash_tag: Vec<OsString>,
 }
 
