@@ -131,8 +131,8 @@ impl Lifecycle {
         let has_whole_table = self.scheduler.is_followed(slot) && old_goal != Some(Goal::Successor);
         let handoff = placement.handoff.filter(|handoff| handoff.target == self.node);
         let goal = match old_goal {
-            Some(Goal::CatchUp { .. }) if is_catching_up => return,
-            Some(Goal::CatchUp { .. }) if self.is_assigned(placement) => Some(Goal::Retained),
+            Some(Goal::CatchUp(_)) if is_catching_up => return,
+            Some(Goal::CatchUp(_)) if self.is_assigned(placement) => Some(Goal::Retained),
             _ if self.is_assigned(placement) => old_goal,
             _ if handoff.is_some_and(|handoff| handoff.preload_timeout != Some(Duration::ZERO)) => {
                 Some(if self.scheduler.has_hot_key_lists() { Goal::HotKeys } else { Goal::AllKeys })

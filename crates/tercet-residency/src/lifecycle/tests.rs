@@ -5,7 +5,8 @@ use tercet_log::writer::Claim;
 
 use super::*;
 use crate::load::Work;
-use crate::scheduler::CATCH_UP_TIMEOUT;
+use crate::scheduler::catch_up::MIN_CATCH_UP_TIMEOUT;
+use crate::scheduler::tests::create_config;
 
 const LOCAL: NodeId = NodeId(10);
 const OTHER: NodeId = NodeId(11);
@@ -40,15 +41,7 @@ fn make_notice(kind: NoticeKind, epoch: u32) -> HandoffNotice {
 }
 
 fn create_lifecycle(node: NodeId) -> Lifecycle {
-    let config = SchedulerConfig {
-        stream_count: 2,
-        bytes_per_scan: 1,
-        listing_interval: Duration::from_secs(5),
-        hot_set_percent: 100,
-        followed_bytes: Arc::default(),
-        loading_bytes: Arc::default(),
-    };
-    Lifecycle::new(node, Incarnation(1), config)
+    Lifecycle::new(node, Incarnation(1), create_config())
 }
 
 fn take_actions(lifecycle: &mut Lifecycle) -> Actions {
@@ -197,7 +190,7 @@ fn retained_table_that_does_not_catch_up_delays_its_claim_only_briefly() {
     let actions = take_actions(&mut lifecycle);
     assert!(matches!(&actions.loads[..], [load] if matches!(load.work, Work::CatchUp { .. })));
     assert!(actions.operations.is_empty());
-    let actions = lifecycle.take_actions(Time(0) + CATCH_UP_TIMEOUT, MEMORY);
+    let actions = lifecycle.take_actions(Time(0) + MIN_CATCH_UP_TIMEOUT, MEMORY);
     let [(_, TableOperation::Install(Some(table)))] = &actions.operations[..] else {
         panic!("the operations are {:?}", describe_operations(&actions));
     };

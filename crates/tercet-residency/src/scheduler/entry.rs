@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tercet_cluster::ReplicaSet;
-use tercet_log::{LogPosition, Time};
 
+use super::catch_up::CatchUp;
 use super::hot_keys::HotKeyState;
 use crate::Priority;
 use crate::follower::Follower;
@@ -25,14 +25,14 @@ pub(crate) enum Goal {
     HotKeys,
     /// The same with all keys, in a cluster whose version has no lists of hot keys.
     AllKeys,
-    /// A claim takes the table at this position, or else serves without it at the deadline.
-    CatchUp { adopted: LogPosition, deadline: Time, is_current: bool },
+    /// A claim takes the table once it has the last records, or else serves without it.
+    CatchUp(CatchUp),
 }
 
 impl Goal {
     pub(super) fn get_key_priority(self) -> Priority {
         match self {
-            Self::Owned | Self::CatchUp { .. } => Priority::OwnedKey,
+            Self::Owned | Self::CatchUp(_) => Priority::OwnedKey,
             Self::HotKeys | Self::AllKeys => Priority::HandoffKey,
             Self::Successor | Self::Retained => Priority::SuccessorKey,
         }
@@ -163,7 +163,7 @@ impl Entry {
                 (self.listing.is_none() || self.goal.follows_listings() && self.is_listing_stale)
                     && self.get_follower().is_none_or(|follower| follower.has_reached_log_end())
             }
-            Goal::Retained | Goal::CatchUp { .. } => false,
+            Goal::Retained | Goal::CatchUp(_) => false,
         };
         is_due && self.list_count == 0
     }

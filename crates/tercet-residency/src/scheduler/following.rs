@@ -43,7 +43,7 @@ impl LoadScheduler {
     pub(super) fn update_log_streams(&mut self, now: Time) {
         let mut groups = BTreeMap::<_, (Vec<_>, usize)>::new();
         for (slot, entry) in self.iter_active_entries() {
-            if entry.get_follower().is_some() && !matches!(entry.goal, Goal::CatchUp { .. }) {
+            if entry.get_follower().is_some() && !matches!(entry.goal, Goal::CatchUp(_)) {
                 let group = (entry.replicas, entry.goal.get_key_priority());
                 let (slots, streamed_count) = groups.entry(group).or_default();
                 slots.push(slot);
@@ -76,7 +76,7 @@ impl LoadScheduler {
     pub(super) fn start_applying(&mut self, now: Time) {
         let entries = self.iter_active_entries().map(|(_, entry)| entry).filter(|entry| {
             entry.apply_count == 0
-                && !matches!(entry.goal, Goal::CatchUp { .. })
+                && !matches!(entry.goal, Goal::CatchUp(_))
                 && entry.get_follower().is_some_and(|follower| follower.has_records())
         });
         let destinations = Destinations::from_iter(entries.map(|entry| entry.destination.clone()));

@@ -52,6 +52,10 @@ impl HotKeyState {
         }
     }
 
+    pub fn count_loaded_keys(&self) -> usize {
+        self.selection.prefix_count.saturating_sub(self.count_missing_keys())
+    }
+
     pub fn estimate_memory_bytes(&self) -> u64 {
         let HotKeySelection { list, prefix_count } = &self.selection;
         list.memory_bytes / list.hash_prefixes.len().max(1) as u64 * *prefix_count as u64

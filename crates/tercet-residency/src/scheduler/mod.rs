@@ -1,10 +1,13 @@
 //! Plans the loads that bring each slot's table to its goal (`journal/cold-load-scheduler.md`).
 
+pub(crate) mod catch_up;
 mod entry;
 mod following;
 mod hot_keys;
 mod queue;
 mod successors;
+#[cfg(test)]
+pub(crate) mod tests;
 mod warmth;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +20,7 @@ use tercet_cluster::ReplicaSet;
 use tercet_data::{KeyHasher, SlotTable};
 use tercet_log::{HashRange, LogPosition, Slot, SlotRange, Time};
 
+use self::catch_up::CatchUp;
 use self::entry::{Entry, KeyState};
 pub(crate) use self::entry::{Goal, KeyWaiter};
 use self::following::LogStreams;
@@ -31,10 +35,6 @@ use crate::{MemoryStatus, Priority};
 /// while anything changes, or memory is short.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(1);
-/// Clients wait for a table that lags. After this long, serving with no key resident is the lesser cost.
-pub(crate) const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(300);
-/// A current table is late only if the node or storage is slow, which would delay fetches too.
-pub(crate) const CURRENT_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 const WRITE_RATE_SMOOTHING: f32 = 1.0 / 16.0;
 const MAX_SLOTS_PER_SCAN: usize = 256;
 /// These scans all run at once, and each has a connection.
@@ -137,20 +137,6 @@ impl LoadScheduler {
     /// Call it once the cluster version has `FollowLog`.
     pub fn enable_continuous_streams(&mut self) {
         self.log_streams.is_continuous = true;
-    }
-
-    /// Brings the followed table of `slot` to `adopted`, for `caught_up_tables`.
-    pub fn start_catch_up(
-        &mut self,
-        now: Time,
-        slot: Slot,
-        replicas: ReplicaSet,
-        adopted: LogPosition,
-    ) {
-        let is_current = self.entries[slot].get_follower().is_some_and(|next| next.is_current());
-        let deadline = now + if is_current { CURRENT_CATCH_UP_TIMEOUT } else { CATCH_UP_TIMEOUT };
-        self.catch_up_deadlines.insert(deadline);
-        self.set_goal(slot, replicas, Goal::CatchUp { adopted, deadline, is_current });
     }
 
     /// Cancels the loads of a different goal, and keeps a followed table for the new one.
@@ -325,17 +311,12 @@ impl LoadScheduler {
         }
     }
 
-    fn finish_catch_up(&mut self, slot: Slot, table: Option<Box<SlotTable>>) {
-        self.remove_slot(slot);
-        self.caught_up_tables.push((slot, table));
-    }
-
     /// A handoff keeps its listing, and so does not start over: its slot moves without a table.
     fn handle_lost_table(&mut self, slot: Slot) {
         tracing::debug!(slot, "dropping a followed table that cannot catch up");
         let entry = self.entries.get_mut(slot).expect("the report's slot has an entry");
         match entry.goal {
-            Goal::CatchUp { .. } => return self.finish_catch_up(slot, None),
+            Goal::CatchUp(_) => return self.finish_catch_up(slot, None),
             Goal::Retained | Goal::Successor => {
                 (entry.goal, entry.listing) = (Goal::Successor, None)
             }
@@ -437,13 +418,7 @@ impl LoadScheduler {
 
     /// Handles the timeouts, and returns the loads to run.
     pub fn start_loads(&mut self, now: Time, memory: MemoryStatus) -> Vec<Load> {
-        if self.catch_up_deadlines.extract_if(..=now, |_| true).count() > 0 {
-            let is_late = |goal| matches!(goal, Goal::CatchUp { deadline, .. } if deadline <= now);
-            let late = self.iter_active_entries().filter(|(_, entry)| is_late(entry.goal));
-            for slot in Vec::from_iter(late.map(|(slot, _)| slot)) {
-                self.finish_catch_up(slot, None);
-            }
-        }
+        self.expire_catch_ups(now);
         if !self.due_slots.is_empty() || memory.is_nearly_full() {
             self.pass_time = now;
         }
@@ -496,7 +471,7 @@ impl LoadScheduler {
             }
             match entry.goal {
                 _ if entry.get_follower().is_none() || entry.log_count > 0 => {}
-                Goal::CatchUp { adopted, is_current, .. } => {
+                Goal::CatchUp(CatchUp { adopted, is_current, .. }) => {
                     let (destinations, positions) =
                         catch_ups.entry((entry.replicas, is_current)).or_default();
                     destinations.push(entry.destination.clone());

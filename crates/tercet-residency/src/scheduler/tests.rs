@@ -1,0 +1,68 @@
+use tercet_log::NodeId;
+use tercet_log::message::HotKeyList;
+
+use super::*;
+
+pub(crate) fn create_config() -> SchedulerConfig {
+    SchedulerConfig {
+        stream_count: 2,
+        bytes_per_scan: 1,
+        listing_interval: Duration::from_secs(5),
+        hot_set_percent: 100,
+        followed_bytes: Arc::default(),
+        loading_bytes: Arc::default(),
+    }
+}
+
+pub(super) fn create_scheduler() -> LoadScheduler {
+    LoadScheduler::new(create_config())
+}
+
+/// As after a listing with `key_count` hot keys, and a check that finds `missing_count` of them missing.
+pub(super) fn set_hot_keys(
+    scheduler: &mut LoadScheduler,
+    slot: Slot,
+    key_count: u32,
+    missing_count: u32,
+) {
+    let list = HotKeyList { hash_prefixes: (0..key_count).collect(), ..HotKeyList::default() };
+    let entry = scheduler.entries.get_mut(slot).unwrap();
+    scheduler.hot_keys.set_list(entry, Arc::new(list));
+    scheduler.hot_keys.set_missing_prefixes(slot, entry, (0..missing_count).collect());
+}
+
+/// Returns the keys that a handoff of 10,000 reads before it goes ahead, if `change_count` keys of
+/// its list change during each 1,000 reads. Each read takes a second.
+fn count_handoff_reads(change_count: u32) -> usize {
+    let (mut scheduler, replicas) = (create_scheduler(), [1, 2, 3].map(NodeId));
+    scheduler.retain_table(0, replicas, SlotTable::new(KeyHasher::new(0)), LogPosition::default());
+    scheduler.set_goal(0, replicas, Goal::HotKeys);
+    set_hot_keys(&mut scheduler, 0, 10_000, 10_000);
+    let (mut read_count, mut running_loads) = (0, Vec::new());
+    while !scheduler.has_hot_keys_loaded(SlotRange::ALL) {
+        let now = Time(0) + Duration::from_secs(read_count as u64);
+        scheduler.start_hot_key_loads(now);
+        running_loads.extend(scheduler.queue.start_loads(now, 0));
+        let load = running_loads.remove(0);
+        let old_count = read_count;
+        read_count += load.destinations.len();
+        let (reports, next_loads, sweep_summary) = Default::default();
+        scheduler.handle_outcome(now, Outcome { load, reports, next_loads, sweep_summary });
+        if old_count / 1000 < read_count / 1000 {
+            let state = &scheduler.entries[0].hot_keys;
+            let queued_count = state.count_missing_keys() as u32 - state.loading_count;
+            set_hot_keys(&mut scheduler, 0, 10_000, (queued_count + change_count).min(10_000));
+        }
+    }
+    read_count
+}
+
+#[test]
+fn handoff_waits_for_slow_reads_unless_its_list_changes_as_fast() {
+    for (change_count, expected) in
+        [(0, 9900..10_001), (500, 18_000..20_001), (1000, 30_000..31_000)]
+    {
+        let read_count = count_handoff_reads(change_count);
+        assert!(expected.contains(&read_count), "{read_count} reads for {change_count} changes");
+    }
+}
