@@ -31,6 +31,8 @@ const LIMIT_LIFETIME: Duration = Duration::from_hours(1);
 const DISPROVED_LIMIT_RATIO: f64 = 2.0;
 /// Below a true limit, the disk does not stall again for at least this long.
 const MIN_CALM_DURATION: Duration = Duration::from_millis(1500);
+/// Closer stalls count as one, since the used rate has hardly changed.
+const MIN_STALL_INTERVAL: Duration = Duration::from_millis(80);
 /// If so many stalls in a row each occur at a lower rate, they have another cause.
 const FUTILE_STALL_COUNT: u32 = 5;
 const SUSPENSION_DURATION: Duration = Duration::from_secs(10);
@@ -106,7 +108,7 @@ impl AllowedRate {
         }
         // The reads that have queued would use up the next allowance too.
         self.clock.0 = self.clock.0.max(now + latency.min(MAX_DEBT));
-        if self.peak.is_some_and(|(time, _)| now < time + latency) {
+        if self.peak.is_some_and(|(time, _)| now < time + latency.max(MIN_STALL_INTERVAL)) {
             return;
         }
         let (mut used_rate, is_early) =

@@ -15,9 +15,9 @@ const MIN_READS_IN_FLIGHT: usize = 16;
 const TARGET_LATENCY: Duration = Duration::from_millis(2);
 /// The bound on a read's expected wait in the queue.
 const MAX_EXPECTED_WAIT: Duration = Duration::from_millis(25);
-/// The bound for slots that are loading, once reads are being refused. Each waiting read occupies a
-/// client's connection, and a longer queue would not serve more of them.
-const MAX_OVERLOAD_WAIT: Duration = Duration::from_millis(2);
+/// The bound for slots that are loading, while fetches can be shed. Each waiting read occupies a client's
+/// connection, which other slots share, and a longer queue would not load the keys sooner.
+const MAX_SHEDDING_WAIT: Duration = Duration::from_millis(2);
 /// The disk's rate is the better of the last two such periods with a backlog. A stall of any length
 /// affects only one.
 const MEASUREMENT_PERIOD: Duration = Duration::from_millis(100);
@@ -28,7 +28,7 @@ const MEASUREMENT_LIFETIME: Duration = Duration::from_millis(250);
 pub struct FetchQueue<T> {
     /// With their sizes. Those of the class `Demand` are in the first queue, and start first.
     waiting: [VecDeque<(T, usize)>; 2],
-    is_overloaded: bool,
+    is_shedding: bool,
     in_flight_count: usize,
     max_in_flight_count: usize,
     min_latency: Duration,
@@ -46,7 +46,7 @@ impl<T> Default for FetchQueue<T> {
     fn default() -> Self {
         Self {
             waiting: Default::default(),
-            is_overloaded: false,
+            is_shedding: false,
             in_flight_count: 0,
             max_in_flight_count: MAX_READS_IN_FLIGHT / 4,
             min_latency: Duration::from_secs(1),
@@ -68,7 +68,7 @@ impl<T> FetchQueue<T> {
     /// Returns the next read to start. Call it until it returns `None`, after every change and
     /// after [`Self::get_retry_delay`].
     pub fn poll_read(&mut self, scheduler: &mut DiskScheduler, now: Time) -> Option<T> {
-        (self.retry_delay, self.is_overloaded) = (None, scheduler.is_overloaded(now));
+        (self.retry_delay, self.is_shedding) = (None, scheduler.can_shed_fetches(now));
         let queue = self.waiting.iter_mut().find(|queue| !queue.is_empty());
         let has_waiting_reads = queue.is_some();
         if self.in_flight_count < self.max_in_flight_count
@@ -106,12 +106,15 @@ impl<T> FetchQueue<T> {
     /// Returns the newest read, if its expected wait exceeds the bound.
     pub fn poll_refusal(&mut self) -> Option<T> {
         let rate = self.measured_rates[0].max(self.measured_rates[1]);
-        let exceeds_wait = |count: usize, wait: Duration| count as f64 > rate * wait.as_secs_f64();
+        let max_count = rate * MAX_EXPECTED_WAIT.as_secs_f64();
+        let max_total_count = match self.is_shedding {
+            true => self.measured_rates[1] * MAX_SHEDDING_WAIT.as_secs_f64(),
+            false => max_count,
+        };
         let [first, second] = &mut self.waiting;
-        let max_wait = if self.is_overloaded { MAX_OVERLOAD_WAIT } else { MAX_EXPECTED_WAIT };
         let (first_count, total_count) = (first.len(), first.len() + second.len());
-        (second.pop_back_if(|_| exceeds_wait(total_count, max_wait)))
-            .or_else(|| first.pop_back_if(|_| exceeds_wait(first_count, MAX_EXPECTED_WAIT)))
+        (second.pop_back_if(|_| total_count as f64 > max_total_count))
+            .or_else(|| first.pop_back_if(|_| first_count as f64 > max_count))
             .map(|(read, _)| read)
     }
 

@@ -46,6 +46,8 @@ const RECOVERY_FLOOR: f64 = 32.0 * MEGABYTE;
 /// thousand fetches. The floor is higher for this long after each refusal.
 const OVERLOAD_RECOVERY_FLOOR: f64 = 64.0 * MEGABYTE;
 const OVERLOAD_DURATION: Duration = Duration::from_secs(1);
+/// Longer than the pause between two requests of one load.
+const RECOVERY_DURATION: Duration = Duration::from_millis(300);
 /// The write and the flush.
 const OPERATIONS_PER_WAL_WRITE: usize = 2;
 /// Cloud volumes count a larger transfer as several operations.
@@ -152,6 +154,8 @@ pub struct DiskScheduler {
     operation_clock: RateClock,
     read_limit: ReadLimit,
     overload_end_time: Time,
+    /// Until when the keys of a claimed slot count as being loaded.
+    recovery_end_time: Time,
     /// By flow, the clocks of its floor and of its limit.
     flow_clocks: [[RateClock; 2]; Flow::COUNT],
     /// By priority, until when it counts as having work.
@@ -169,6 +173,7 @@ impl DiskScheduler {
             operation_clock: RateClock::default(),
             read_limit: ReadLimit::new(now),
             overload_end_time: Time(0),
+            recovery_end_time: Time(0),
             flow_clocks: Default::default(),
             active_deadlines: Default::default(),
         }
@@ -206,6 +211,12 @@ impl DiskScheduler {
         now < self.overload_end_time
     }
 
+    /// Whether holding back or refusing a fetch costs little: others are being refused anyway, or a
+    /// claimed slot's hot keys are loading, and take the reads that fetches leave.
+    fn can_shed_fetches(&self, now: Time) -> bool {
+        self.is_overloaded(now) || now < self.recovery_end_time
+    }
+
     fn charge_operations(&mut self, count: usize, now: Time) {
         if let Some(rate) = self.operation_limit.get_rate(now) {
             self.operation_clock.charge_shared_units(count, rate, now);
@@ -220,7 +231,7 @@ impl DiskScheduler {
     /// Admits one read of a fetch, or else returns the time after which to call again.
     fn poll_fetch_read(&mut self, byte_count: usize, now: Time) -> Option<Duration> {
         // A limit on all operations covers the reads, and a second margin would only refuse more.
-        let is_paced = self.is_overloaded(now) && self.operation_limit.get_rate(now).is_none();
+        let is_paced = self.can_shed_fetches(now) && self.operation_limit.get_rate(now).is_none();
         let wait = self.read_limit.get_fetch_wait(is_paced, now);
         let wait = wait.max(self.operation_clock.get_wait(now + FETCH_LEAD));
         if !wait.is_zero() {
@@ -233,6 +244,9 @@ impl DiskScheduler {
 
     /// Admits one read of `flow`, or else returns the time after which to call again.
     pub fn poll_read(&mut self, flow: Flow, byte_count: usize, now: Time) -> Option<Duration> {
+        if flow == Flow::Keys(ReadClass::Recovery) {
+            self.recovery_end_time = now + RECOVERY_DURATION;
+        }
         let floor = match flow {
             Flow::Read(_) => self.append_rate * COPY_RATE_FACTOR,
             Flow::Compaction => self.append_rate * COMPACTION_RATE_FACTOR,

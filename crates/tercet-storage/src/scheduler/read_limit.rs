@@ -104,12 +104,12 @@ impl ReadLimit {
         self.rates[1].charge_units(byte_count, now);
     }
 
-    /// A fetch waits only while others are refused anyway, since a mistaken limit would cause that.
-    pub fn get_fetch_wait(&mut self, is_overloaded: bool, now: Time) -> Duration {
+    /// A fetch waits only if it `is_paced`, since a limit can be mistaken.
+    pub fn get_fetch_wait(&mut self, is_paced: bool, now: Time) -> Duration {
         self.fetch_deadline = now + FETCH_IDLE_DURATION;
         let is_binding =
             |rate: &AllowedRate| rate.has_limit(now) || rate.has_decreased_recently(now);
-        if is_overloaded { self.poll_wait(FETCH_LEAD, is_binding, now) } else { Duration::ZERO }
+        if is_paced { self.poll_wait(FETCH_LEAD, is_binding, now) } else { Duration::ZERO }
     }
 
     pub fn start_fetch_read(&mut self, byte_count: usize, now: Time) {
