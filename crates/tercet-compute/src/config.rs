@@ -91,9 +91,13 @@ pub struct OwnershipConfig {
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub max_memory: Option<ByteSize>,
 
-    /// Most bytes per second that loading reads from storage; it slows further while it delays commits or fetches
+    /// Most bytes per second that loading in the background reads from storage; it slows further while it delays commits or fetches
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "2GB")]
     pub max_load_rate: ByteSize,
+
+    /// Most bytes per second of all loading, including the large keys that commands have asked for
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "10GB")]
+    pub max_total_load_rate: ByteSize,
 
     /// Largest share of a node's data that its successors hold as hot keys, to serve them at once after a takeover
     #[arg(long, value_name = "PERCENT", default_value_t = 14, value_parser = clap::value_parser!(u8).range(..=100))]

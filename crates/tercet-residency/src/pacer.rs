@@ -88,8 +88,10 @@ impl Bucket {
 
 #[derive(Debug)]
 pub struct Pacer {
-    /// `--max-load-rate`.
+    /// `--max-total-load-rate`.
     limit: Bucket,
+    /// `--max-load-rate`.
+    background_limit: Bucket,
     background: Bucket,
     /// Each latency's recent value while loading was idle or at its minimum.
     base_latencies: [Option<Duration>; 3],
@@ -102,9 +104,10 @@ pub struct Pacer {
 }
 
 impl Pacer {
-    pub fn new(max_bytes_per_second: u64, now: Time) -> Self {
+    pub fn new(max_background_rate: u64, max_total_rate: u64, now: Time) -> Self {
         Self {
-            limit: Bucket { rate: max_bytes_per_second as f64, due_time: now },
+            limit: Bucket { rate: max_total_rate as f64, due_time: now },
+            background_limit: Bucket { rate: max_background_rate as f64, due_time: now },
             background: Bucket { rate: MIN_RATE, due_time: now },
             base_latencies: [None; 3],
             min_rate_sample_count: 0,
@@ -130,8 +133,8 @@ impl Pacer {
         priority: Priority,
     ) -> Result<usize, Duration> {
         self.check_delay(now, priority)?;
-        let batch_bytes =
-            self.limit.rate.min(self.background.rate) * KEY_BATCH_DURATION.as_secs_f64();
+        let rate = self.limit.rate.min(self.background_limit.rate).min(self.background.rate);
+        let batch_bytes = rate * KEY_BATCH_DURATION.as_secs_f64();
         let key_count = (batch_bytes as usize / KEY_READ_BYTES).clamp(1, MAX_KEY_BATCH_LENGTH);
         self.settle_grants(now, priority, 0, key_count * KEY_READ_BYTES);
         Ok(key_count)
@@ -141,6 +144,7 @@ impl Pacer {
         let mut delay = self.limit.compute_delay(now, priority);
         if priority != Priority::DemandedKey {
             delay = delay.max(self.background.compute_delay(now, priority));
+            delay = delay.max(self.background_limit.compute_delay(now, priority));
         }
         if delay.is_zero() { Ok(()) } else { Err(delay) }
     }
@@ -161,6 +165,7 @@ impl Pacer {
         self.limit.adjust_due_time(now, added, removed);
         if priority != Priority::DemandedKey {
             self.background.adjust_due_time(now, added, removed);
+            self.background_limit.adjust_due_time(now, added, removed);
         }
     }
 
@@ -216,7 +221,7 @@ mod tests {
 
     /// Returns the bytes per second that each of the always busy `priorities` gets.
     fn share_rate<const N: usize>(max_rate: u64, priorities: [Priority; N]) -> [f64; N] {
-        let (mut pacer, mut rates) = (Pacer::new(max_rate, Time(0)), [0.0; N]);
+        let (mut pacer, mut rates) = (Pacer::new(max_rate, 500_000_000, Time(0)), [0.0; N]);
         for step in 0..100_000 {
             for (rate, priority) in rates.iter_mut().zip(priorities) {
                 while pacer.try_grant(Time(0) + STEP * step, priority).is_ok() {
@@ -236,9 +241,9 @@ mod tests {
     }
 
     #[test]
-    fn demanded_key_obeys_only_the_configured_limit() {
+    fn demanded_key_obeys_only_the_total_limit() {
         let [scan] = share_rate(500_000_000, [Priority::OwnedScan]);
-        let [key] = share_rate(500_000_000, [Priority::DemandedKey]);
+        let [key] = share_rate(1_000_000, [Priority::DemandedKey]);
         assert!(scan < 1.01 * MIN_RATE && (495e6..505e6).contains(&key), "{scan} and {key}");
     }
 
@@ -250,7 +255,7 @@ mod tests {
             commit: Some(Duration::from_secs_f64(delay_ms / 1e3)),
             ..Default::default()
         };
-        let mut pacer = Pacer::new(u64::MAX, Time(0));
+        let mut pacer = Pacer::new(u64::MAX, u64::MAX, Time(0));
         pacer.adapt_rate(Time(0), create_sample(idle_ms));
         let (mut queued_count, mut credit, mut total_count, mut total_queue_ms) = (0, 0.0, 0, 0.0);
         let response_ms = READ_RESPONSE_BYTES as f64 / capacity * 1e3;

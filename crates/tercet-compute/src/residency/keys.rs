@@ -115,7 +115,7 @@ impl ResidencyManager {
     }
 
     fn is_load_short(&self, byte_count: u64, stream_count: usize) -> bool {
-        let rate = (EXPECTED_LOAD_RATE * stream_count as u64).min(self.max_load_rate);
+        let rate = (EXPECTED_LOAD_RATE * stream_count as u64).min(self.max_total_load_rate);
         byte_count as f64 / rate as f64 <= MAX_EXPECTED_LOAD_TIME.as_secs_f64()
     }
 

@@ -91,7 +91,7 @@ pub struct ResidencyManager {
     loader_runtime: Handle,
     /// Has its own thread, so that a claim's catch-up does not queue behind bulk loading.
     follower_runtime: Handle,
-    max_load_rate: u64,
+    max_total_load_rate: u64,
     pub(crate) scheduler_config: SchedulerConfig,
     pub(crate) memory: MemoryBudget,
     metrics: Metrics,
@@ -109,8 +109,9 @@ impl ResidencyManager {
             std::thread::available_parallelism()?.get().div_ceil(2).min(MAX_DEFAULT_THREAD_COUNT);
         let thread_count =
             config.ownership.loader_threads.map_or(default_thread_count, usize::from);
-        let (metrics, max_load_rate) =
-            (Metrics::register(registry), config.ownership.max_load_rate.as_u64());
+        let metrics = Metrics::register(registry);
+        let max_load_rate = config.ownership.max_load_rate.as_u64();
+        let max_total_load_rate = config.ownership.max_total_load_rate.as_u64();
         let [limit_bytes, total_bytes] = [config.ownership.max_memory, config.total_memory]
             .map(|size| size.expect("the memory plan is applied").as_u64());
         let memory = MemoryBudget::new(limit_bytes, total_bytes);
@@ -120,7 +121,7 @@ impl ResidencyManager {
             controller,
             zone: config.node.zone.clone(),
             received_bytes: metrics.loaded_bytes.clone(),
-            pacer: Mutex::new(Pacer::new(max_load_rate, read_time())),
+            pacer: Mutex::new(Pacer::new(max_load_rate, max_total_load_rate, read_time())),
             round_trips: Mutex::default(),
             slow_disk_times: Mutex::default(),
             idle_connections: Mutex::default(),
@@ -146,7 +147,7 @@ impl ResidencyManager {
             status: Mutex::default(),
             loader_runtime: Box::leak(Box::new(loaders.build()?)).handle().clone(),
             follower_runtime: spawn_runtime("follower")?,
-            max_load_rate,
+            max_total_load_rate,
             scheduler_config: SchedulerConfig {
                 stream_count: thread_count.max(MIN_STREAM_COUNT),
                 bytes_per_scan: BYTES_PER_SCAN,

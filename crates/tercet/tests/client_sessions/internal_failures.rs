@@ -138,7 +138,7 @@ fn start_with_loading_hash(ttl_ms: u64) -> (Cluster, Client, SystemTime) {
     );
     let deadline = SystemTime::now() + Duration::from_millis(ttl_ms + 100);
     let index = cluster.find_nodes(Role::Compute)[0];
-    cluster.node_mut(index).set_flag("--max-load-rate", "1MB");
+    cluster.node_mut(index).set_flag("--max-total-load-rate", "1MB");
     cluster.restart(index);
     cluster.connect().call_until_success(["GET", "{h}small"]);
     let client = Client::connect_to_first(&cluster);

@@ -76,7 +76,7 @@ fn start_with_expired_hash() -> (Cluster, Client) {
     client.assert_replies(&format!("EXPIRE {{t}}h 1000\nEVAL '{expire}' 1 {{t}}h"), "1 | null");
     cluster.kill(cluster.find_nodes(Role::Compute)[0]);
     std::thread::sleep(Duration::from_secs(1));
-    let client = restart_node(&mut cluster, "--max-load-rate", SLOW_LOAD_RATE);
+    let client = restart_node(&mut cluster, "--max-total-load-rate", SLOW_LOAD_RATE);
     (cluster, client)
 }
 
@@ -141,7 +141,7 @@ fn overwritten_evicted_key_has_its_expired_event() {
 fn undone_script_does_not_cancel_the_load_that_it_needs() {
     let mut cluster = start_single_node();
     fill_key(&mut Client::connect_to_first(&cluster), "{t}z", 8000, "'ZADD', key, n, value");
-    let mut client = restart_node(&mut cluster, "--max-load-rate", "2MB");
+    let mut client = restart_node(&mut cluster, "--max-total-load-rate", "2MB");
     let script = "for n = 1, 600 do redis.call(\"ZINCRBY\", KEYS[1], 1, \"new\") end \
         return redis.call(\"ZCARD\", KEYS[1])";
     assert_eq!(call_until_loaded(&mut client, &format!("EVAL '{script}' 1 {{t}}z")), "8001");
@@ -171,7 +171,7 @@ fn values_without_members_are_inspected_and_replaced_without_a_load() {
     }
     fill_key(&mut client, "{t}stream", 2000, "'XADD', key, '*', 'f', value");
     client.assert_replies("SETRANGE {t}string 1999999 x\nEXPIRE {t}string 1000", "2000000 | 1");
-    let mut client = restart_node(&mut cluster, "--max-load-rate", SLOW_LOAD_RATE);
+    let mut client = restart_node(&mut cluster, "--max-total-load-rate", SLOW_LOAD_RATE);
     for (command, expected) in [
         ("TTL {t}deleted", "-1"),
         ("DEL {t}deleted", "1"),
@@ -210,7 +210,7 @@ fn commands_on_single_members_work_while_their_key_loads() {
     fill_key(&mut client, "{t}s", 4000, "'SADD', key, n, value");
     fill_key(&mut client, "{t}z", 4000, "'ZADD', key, n, value");
     client.0.call([&b"HSET"[..], b"{t}h", b"long", &[b'x'; 2_000_000]]);
-    let mut client = restart_node(&mut cluster, "--max-load-rate", SLOW_LOAD_RATE);
+    let mut client = restart_node(&mut cluster, "--max-total-load-rate", SLOW_LOAD_RATE);
     for (command, expected) in [
         ("HEXPIREAT {t}h 9000000000 NX FIELDS 2 1 0", "[1, -2]"),
         ("HEXPIRETIME {t}h FIELDS 2 1 2", "[9000000000, -1]"),
@@ -227,7 +227,7 @@ fn commands_on_single_members_work_while_their_key_loads() {
     ] {
         client.assert_replies(command, expected);
     }
-    let mut client = restart_node(&mut cluster, "--max-load-rate", "1GB");
+    let mut client = restart_node(&mut cluster, "--max-total-load-rate", "1GB");
     for (command, expected) in
         [("HLEN {t}h", "3997"), ("SCARD {t}s", "7999"), ("ZCARD {t}z", "4001")]
     {
@@ -242,7 +242,7 @@ fn hash_of_long_fields_is_served_while_it_loads() {
     for field in [b"a", b"b", b"c", b"d"] {
         client.0.call([&b"HSET"[..], b"h", field, &[b'x'; 2_000_000]]);
     }
-    let mut client = restart_node(&mut cluster, "--max-load-rate", SLOW_LOAD_RATE);
+    let mut client = restart_node(&mut cluster, "--max-total-load-rate", SLOW_LOAD_RATE);
     client.assert_replies("HGET h absent\nHSTRLEN h a\nHDEL h b", "null | 2000000 | 1");
 }
 
@@ -250,7 +250,7 @@ fn hash_of_long_fields_is_served_while_it_loads() {
 fn empty_slots_do_not_wait_for_the_load_of_a_large_key() {
     let mut cluster = start_single_node();
     fill_key(&mut Client::connect_to_first(&cluster), "z", 30_000, "'ZADD', key, n, value");
-    let mut client = restart_node(&mut cluster, "--max-load-rate", SLOW_LOAD_RATE);
+    let mut client = restart_node(&mut cluster, "--max-total-load-rate", SLOW_LOAD_RATE);
     wait_until("the empty slots are loaded", DEFAULT_TIMEOUT, || {
         read_metric(&cluster, "loading_slots") == 1
     });
@@ -260,7 +260,7 @@ fn empty_slots_do_not_wait_for_the_load_of_a_large_key() {
 #[test]
 fn command_does_not_wait_for_a_key_that_is_queued_behind_others() {
     const KEY_COUNT: usize = 50;
-    let cluster = configure_single_node().env("TERCET_MAX_LOAD_RATE", "10MB").start();
+    let cluster = configure_single_node().env("TERCET_MAX_TOTAL_LOAD_RATE", "10MB").start();
     let mut client = Client::connect_to_first(&cluster);
     for index in 0..KEY_COUNT {
         client.assert_replies(&format!("SETRANGE {{t}}{index} 1199999 x"), "1200000");

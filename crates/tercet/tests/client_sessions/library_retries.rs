@@ -38,7 +38,7 @@ fn refused_fetch_refuses_the_whole_pipeline_of_go_redis() {
     let fill = "for n = 1, 20000 do redis.call('ZADD', KEYS[1], n, string.rep('x', 1000) .. n) end";
     cluster.connect().call_until_success(["EVAL", fill, "1", "board"]);
     let index = cluster.find_nodes(Role::Compute)[0];
-    cluster.node_mut(index).set_flag("--max-load-rate", "1MB");
+    cluster.node_mut(index).set_flag("--max-total-load-rate", "1MB");
     cluster.restart(index);
     for key in ["{board}absent", "count"] {
         cluster.connect().call_until_success(["GET", key]);

@@ -70,7 +70,7 @@ fn execute_in_mode(cluster: &Cluster, mode: usize, command: &str) -> Value {
 
 fn restart_node(cluster: &mut Cluster, max_load_rate: &str) {
     let index = cluster.find_nodes(Role::Compute)[0];
-    cluster.node_mut(index).set_flag("--max-load-rate", max_load_rate);
+    cluster.node_mut(index).set_flag("--max-total-load-rate", max_load_rate);
     cluster.restart(index);
     cluster.connect().call_until_success(["GET", "{t}absent"]);
 }

@@ -100,7 +100,7 @@ fn members_are_removed_and_expire_while_their_key_loads() {
     let index = cluster.find_nodes(Role::Compute)[0];
     cluster.kill(index);
     std::thread::sleep(Duration::from_millis(300));
-    cluster.node_mut(index).set_flag("--max-load-rate", "1MB");
+    cluster.node_mut(index).set_flag("--max-total-load-rate", "1MB");
     cluster.restart(index);
     cluster.connect().call_until_success(["GET", "{t}absent"]);
     let mut client = Client::connect_to_first(&cluster);
@@ -112,7 +112,7 @@ fn members_are_removed_and_expire_while_their_key_loads() {
     client.assert_replies("HEXISTS {t}h 4\nZSCORE {t}z 2\nDBSIZE", "0 | null | 3");
     client.assert_replies("ZCARD {t}z", "-TRYAGAIN...");
 
-    cluster.node_mut(index).set_flag("--max-load-rate", "1GB");
+    cluster.node_mut(index).set_flag("--max-total-load-rate", "1GB");
     cluster.restart(index);
     for (command, key, expected) in
         [("HLEN", "{t}h", 19_996), ("SCARD", "{t}s", 39_999), ("ZCARD", "{t}z", 39_998)]
@@ -152,7 +152,7 @@ fn script_that_has_written_much_does_not_lock_its_slot_while_a_key_loads() {
         "for n = 1, 6000 do redis.call('SADD', KEYS[1], string.format('%050d', n):rep(20)) end";
     assert_eq!(cluster.connect().call(["EVAL", fill, "1", "{t}set"]).as_error(), None);
     let index = cluster.find_nodes(Role::Compute)[0];
-    cluster.node_mut(index).set_flag("--max-load-rate", "1MB");
+    cluster.node_mut(index).set_flag("--max-total-load-rate", "1MB");
     let start = Instant::now();
     cluster.restart(index);
     cluster.connect().call_until_success(["XADD", "{t}log", "*", "field", &"x".repeat(10_000)]);

@@ -61,7 +61,7 @@ fn start_with_oversized_hash(max_load_rate: &str) -> (Cluster, Client) {
     let mut cluster = start_single_node();
     fill_key(&mut Client::connect_to_first(&cluster), "{t}h", 200_000, "'HSET', key, n, value");
     let index = cluster.find_nodes(Role::Compute)[0];
-    cluster.node_mut(index).set_flag("--max-load-rate", max_load_rate);
+    cluster.node_mut(index).set_flag("--max-total-load-rate", max_load_rate);
     let client = restart_node(&mut cluster, "--max-memory", "20MB");
     (cluster, client)
 }

@@ -70,7 +70,7 @@ impl WaitState {
             let value = Vec::from_iter((0..3 << 20).map(|_| rand::random::<u8>()));
             cluster.connect().call_until_success([b"SET", &b"{a}large"[..], &value]);
             let owner = cluster.find_owner("a");
-            cluster.node_mut(owner).set_flag("--max-load-rate", "1MB");
+            cluster.node_mut(owner).set_flag("--max-total-load-rate", "1MB");
             cluster.restart(owner);
             cluster.connect().call_until_success(["GET", "a"]);
         }

@@ -11,7 +11,7 @@ use crate::slow_link::slow_down_links;
 
 /// A low load rate stands for a large data set.
 fn start_cluster() -> Cluster {
-    Cluster::builder().compute_nodes(1).threads(1).env("TERCET_MAX_LOAD_RATE", "1MB").start()
+    Cluster::builder().compute_nodes(1).threads(1).env("TERCET_MAX_TOTAL_LOAD_RATE", "1MB").start()
 }
 
 fn restart_owner(cluster: &mut Cluster) -> Connection {

@@ -83,7 +83,7 @@ fn key_names_need_not_fit_in_memory() {
 
     // Loading would take 8 s, and listing the keys must not depend on it.
     let index = cluster.find_nodes(Role::Compute)[0];
-    cluster.node_mut(index).set_flag("--max-load-rate", "1MB");
+    cluster.node_mut(index).set_flag("--max-total-load-rate", "1MB");
     cluster.restart(index);
     assert_eq!(cluster.connect().call_until_success(["GET", &format_key(0)]).as_integer(), Some(2));
     assert!(NodeScan::open(&cluster.node(index).address).read_rest() == expected);

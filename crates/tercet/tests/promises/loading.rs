@@ -10,7 +10,7 @@ use crate::faults::{call_lines, is_retryable, send_lines, with_paused_nodes};
 fn start_with_large_slot(compute_node_count: u16) -> Cluster {
     let cluster = Cluster::builder()
         .compute_nodes(compute_node_count)
-        .env("TERCET_MAX_LOAD_RATE", "50MB")
+        .env("TERCET_MAX_TOTAL_LOAD_RATE", "50MB")
         .start();
     let fill = "for index = 1, 2000 do
         redis.call('SET', '{t}' .. index, string.rep('v', 10000))

@@ -214,7 +214,7 @@ fn operator_chooses_one_of_three_differing_replicas() {
 /// Runs each command with a last argument that is too long for a fetch. The key loads slowly.
 pub fn start_with_large_key(commands: &[&str]) -> Cluster {
     let builder = Cluster::builder().threads(1).compute_nodes(1);
-    let cluster = builder.env("TERCET_MAX_LOAD_RATE", "1MB").start();
+    let cluster = builder.env("TERCET_MAX_TOTAL_LOAD_RATE", "1MB").start();
     let value = format!("written{}", "x".repeat(1_100_000));
     for command in commands {
         cluster.connect().call_until_success(Vec::from_iter(command.split(' ').chain([&*value])));

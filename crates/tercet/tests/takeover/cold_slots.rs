@@ -29,7 +29,7 @@ fn write_board(client: &mut ClusterClient, member_count: usize) {
 #[test]
 fn successor_answers_ranks_at_once_and_has_every_write() {
     const MEMBER_COUNT: usize = 60_000;
-    let cluster = Cluster::builder().env("TERCET_MAX_LOAD_RATE", "1MB").start();
+    let cluster = Cluster::builder().env("TERCET_MAX_TOTAL_LOAD_RATE", "1MB").start();
     let mut client = cluster.connect();
     write_board(&mut client, MEMBER_COUNT);
     let mut write_count = 0;

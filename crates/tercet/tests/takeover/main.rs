@@ -47,7 +47,7 @@ fn write_strings(client: &mut ClusterClient) {
 /// A running successor could have followed a large key since that was small.
 fn take_over_slowly(prepare: impl FnOnce(&mut ClusterClient)) -> (Cluster, Connection) {
     let mut cluster =
-        Cluster::builder().compute_nodes(1).env("TERCET_MAX_LOAD_RATE", "1MB").start();
+        Cluster::builder().compute_nodes(1).env("TERCET_MAX_TOTAL_LOAD_RATE", "1MB").start();
     let mut client = cluster.connect();
     write_strings(&mut client);
     prepare(&mut client);

@@ -257,7 +257,7 @@ fn compare_through_faults(builder: ClusterBuilder, max_value_length: usize, firs
 
 #[test]
 fn replies_equal_those_of_valkey_with_all_keys_resident() {
-    compare_through_faults(Cluster::builder().env("TERCET_MAX_LOAD_RATE", "3MB"), 300, 0);
+    compare_through_faults(Cluster::builder().env("TERCET_MAX_TOTAL_LOAD_RATE", "3MB"), 300, 0);
 }
 
 #[test]
@@ -267,7 +267,7 @@ fn replies_equal_those_of_valkey_while_keys_are_evicted() {
 
 #[test]
 fn replies_equal_those_of_valkey_while_storage_folds_records_early() {
-    let builder = Cluster::builder().env("TERCET_MAX_LOAD_RATE", "3MB");
+    let builder = Cluster::builder().env("TERCET_MAX_TOTAL_LOAD_RATE", "3MB");
     let builder = builder.env("TERCET_MEMTABLE_SIZE", "1MiB").env("TERCET_MAX_RETAINED_WAL", "0");
     compare_through_faults(builder, 3000, 4);
 }
