@@ -33,9 +33,21 @@ const DISPROVED_LIMIT_RATIO: f64 = 2.0;
 const MIN_CALM_DURATION: Duration = Duration::from_millis(1500);
 /// Closer stalls count as one, since the used rate has hardly changed.
 const MIN_STALL_INTERVAL: Duration = Duration::from_millis(80);
-/// If so many stalls in a row each occur at a lower rate, they have another cause.
-const FUTILE_STALL_COUNT: u32 = 5;
-const SUSPENSION_DURATION: Duration = Duration::from_secs(10);
+/// The first stalls of a series come at rates that the volume's saved allowance has inflated.
+const INFLATED_STALL_COUNT: u32 = 2;
+/// If a series continues at this share of its rate, it has another cause. The rate is then restored,
+/// and for a while only longer stalls count.
+const FUTILE_SHARE: f64 = 0.65;
+const NOISE_FACTOR: f64 = 1.25;
+const NOISE_DURATION: Duration = Duration::from_secs(10);
+
+/// Stalls with no calm period between them.
+#[derive(Default)]
+struct StallSeries {
+    stall_count: u32,
+    max_rate: f64,
+    max_latency: Duration,
+}
 
 #[derive(Default)]
 pub(super) struct AllowedRate {
@@ -54,8 +66,9 @@ pub(super) struct AllowedRate {
     /// The peak is a limit until this time.
     limit_deadline: Time,
     repetition_count: u32,
-    falling_stall_count: u32,
-    suspension_end_time: Time,
+    series: StallSeries,
+    /// Until that time, stalls up to that latency are ignored.
+    noise: (Time, Duration),
 }
 
 impl AllowedRate {
@@ -77,7 +90,14 @@ impl AllowedRate {
     }
 
     pub fn get_wait(&self, now: Time) -> Duration {
-        if now < self.suspension_end_time { Duration::ZERO } else { self.clock.get_wait(now) }
+        self.clock.get_wait(now)
+    }
+
+    /// Raises the rate to just below the limit, if one is known.
+    pub fn skip_slow_start(&mut self, now: Time) {
+        if self.has_limit(now) {
+            self.rate = self.rate.max(self.get_safe_rate());
+        }
     }
 
     pub fn record_exhaustion(&mut self, now: Time) {
@@ -103,7 +123,7 @@ impl AllowedRate {
     /// nothing about the disk.
     pub fn handle_stall(&mut self, latency: Duration, has_demand: bool, now: Time) {
         let had_limit = self.has_limit(now);
-        if now < self.suspension_end_time || (had_limit && !has_demand) {
+        if (now < self.noise.0 && latency <= self.noise.1) || (had_limit && !has_demand) {
             return;
         }
         // The reads that have queued would use up the next allowance too.
@@ -119,10 +139,18 @@ impl AllowedRate {
         self.repetition_count = if is_repeated { self.repetition_count + 1 } else { 0 };
         let is_limit = self.repetition_count >= MIN_REPETITION_COUNT;
         self.limit_deadline = if is_limit { now + LIMIT_LIFETIME } else { now };
-        let is_falling = is_early && used_rate < old_rate;
-        self.falling_stall_count = if is_falling { self.falling_stall_count + 1 } else { 0 };
-        if self.falling_stall_count >= FUTILE_STALL_COUNT {
-            (self.suspension_end_time, self.limit_deadline) = (now + SUSPENSION_DURATION, now);
+        if !is_early {
+            self.series = StallSeries::default();
+        }
+        self.series.stall_count += 1;
+        if self.series.stall_count > INFLATED_STALL_COUNT {
+            self.series.max_rate = self.series.max_rate.max(used_rate);
+            self.series.max_latency = self.series.max_latency.max(latency);
+        }
+        if used_rate < self.series.max_rate * FUTILE_SHARE {
+            let StallSeries { max_rate, max_latency, .. } = std::mem::take(&mut self.series);
+            self.noise = (now + NOISE_DURATION, max_latency.mul_f64(NOISE_FACTOR));
+            (used_rate, self.limit_deadline, self.repetition_count) = (max_rate, now, 0);
         } else if is_limit && !had_limit {
             // Growth at the normal pace can pass the limit by much.
             used_rate = used_rate.min(old_rate);

@@ -248,9 +248,10 @@ impl DiskScheduler {
             self.recovery_end_time = now + RECOVERY_DURATION;
         }
         let floor = match flow {
+            // A claim or a commit waits for the first, and appends slow down with the second.
+            Flow::Read(ReadClass::Demand) | Flow::LaggingCompaction => f64::INFINITY,
             Flow::Read(_) => self.append_rate * COPY_RATE_FACTOR,
             Flow::Compaction => self.append_rate * COMPACTION_RATE_FACTOR,
-            Flow::LaggingCompaction => f64::INFINITY,
             _ => 0.0,
         };
         self.read_limit.poll_read(flow, byte_count, floor, self.is_overloaded(now), now)

@@ -107,9 +107,13 @@ impl ReadLimit {
     /// A fetch waits only if it `is_paced`, since a limit can be mistaken.
     pub fn get_fetch_wait(&mut self, is_paced: bool, now: Time) -> Duration {
         self.fetch_deadline = now + FETCH_IDLE_DURATION;
+        if !is_paced {
+            return Duration::ZERO;
+        }
+        self.rates.iter_mut().for_each(|rate| rate.skip_slow_start(now));
         let is_binding =
             |rate: &AllowedRate| rate.has_limit(now) || rate.has_decreased_recently(now);
-        if is_paced { self.poll_wait(FETCH_LEAD, is_binding, now) } else { Duration::ZERO }
+        self.poll_wait(FETCH_LEAD, is_binding, now)
     }
 
     pub fn start_fetch_read(&mut self, byte_count: usize, now: Time) {
@@ -137,6 +141,9 @@ impl ReadLimit {
         if wait.is_zero() {
             // A command does not wait for a slow start.
             let is_demanded = flow.get_class() == ReadClass::Demand;
+            if is_demanded {
+                self.rates.iter_mut().for_each(|rate| rate.skip_slow_start(now));
+            }
             wait = self.poll_wait(Duration::ZERO, |rate| !is_demanded || rate.has_limit(now), now);
             if !wait.is_zero() && flow.get_class() == ReadClass::Recovery {
                 self.recovery_deadline = now + WINDOW;

@@ -175,7 +175,8 @@ fn each_priority_excludes_the_lower_ones() {
     ];
     for index in 0..flows.len() {
         let scenario = Scenario { fetch_rate: 50.0, flows: &flows[index..], ..QUIET_SCENARIO };
-        let shares = run_scenario(&scenario, 0).shares;
+        let Results { shares, late_percent, .. } = run_scenario(&scenario, 0);
+        assert!(late_percent < 0.5);
         assert!(shares[0] > 0.8 && shares[1..].iter().all(|share| (0.001..0.05).contains(share)));
     }
 }
@@ -226,7 +227,9 @@ fn stalls_with_another_cause_leave_a_fast_disk_usable() {
                 ..QUIET_SCENARIO
             };
             let results = run_scenario(&scenario, 0);
-            assert!(results.shares[0] * FAST_DISK[1] > 2.0 * RECOVERY_FLOOR);
+            // Beside many fetches, a stall could be their fault, and the scan keeps only its floor.
+            let min_rate = if fetch_rate < 100.0 { FAST_DISK[1] / 4.0 } else { 16e6 };
+            assert!(results.shares[0] * FAST_DISK[1] > min_rate);
             // A disk that is stalled for a fifth of the time has backlogs by itself.
             assert!(results.refusal_count == 0 || interval_ms == 100);
         }
