@@ -5,11 +5,15 @@ use std::cell::Cell;
 use tercet_data::Transaction;
 use tercet_rdb::Dialect;
 use tercet_resp::ReplyWriter;
+use tercet_wire::ClusterVersion;
 
 use crate::{
     CommandError, CommandFlags, CommandResult, CommandSpec, EventClasses, EventSink, Handler,
     KeyFlags,
 };
+
+/// The first cluster version whose storage nodes know the effects of JSON documents.
+pub const JSON_CLUSTER_VERSION: ClusterVersion = ClusterVersion(6);
 
 /// The source of the replies to OBJECT FREQ.
 pub trait KeyFrequencies {
@@ -32,6 +36,7 @@ pub struct Context<'a, 't> {
     pub clock_uncertainty_ms: u64,
     /// Set if the command has derived a deadline from the clock.
     pub has_relative_deadline: Cell<bool>,
+    pub cluster_version: ClusterVersion,
     /// The format of DUMP.
     pub dialect: Dialect,
     pub key_frequencies: Option<&'a dyn KeyFrequencies>,
@@ -82,6 +87,7 @@ impl<'a, 't> Context<'a, 't> {
             wall_clock_ms: None,
             clock_uncertainty_ms: 0,
             has_relative_deadline: Cell::new(false),
+            cluster_version: ClusterVersion::MAX,
             dialect: Dialect::Redis,
             key_frequencies: None,
             missed_keys: Vec::new(),
@@ -93,6 +99,23 @@ impl<'a, 't> Context<'a, 't> {
     #[inline]
     pub(crate) fn get_now_ms(&mut self) -> i64 {
         self.transaction.now_ms() as i64
+    }
+
+    /// Fails if `feature` is too new for a rollback of the cluster's upgrade.
+    #[inline]
+    pub(crate) fn check_version(
+        &self,
+        feature: &str,
+        min_version: ClusterVersion,
+    ) -> CommandResult {
+        if self.cluster_version >= min_version {
+            return Ok(());
+        }
+        let message = format!(
+            "{feature} needs cluster version {}; finalize the upgrade with `tercet finalize-upgrade`",
+            min_version.0
+        );
+        Err(CommandError::Internal(message.into()))
     }
 
     /// The time for what is not a deadline, such as a delivery to a stream's consumer.
@@ -152,7 +175,10 @@ impl CommandSpec {
             }
             sink.record_misses(context.transaction, self.iter_read_keys(arguments));
         }
-        let result = self.check_key_lengths(arguments).and_then(|()| handler(context, arguments));
+        let result = context
+            .check_version(self.name, self.min_cluster_version)
+            .and_then(|()| self.check_key_lengths(arguments))
+            .and_then(|()| handler(context, arguments));
         if let Some(sink) = &mut context.events {
             sink.collect_events(context.transaction);
         }

@@ -7,6 +7,7 @@ use tercet_data::{End, KeySize, SlotTable, ValueView};
 use tercet_resp::parse_integer;
 
 use crate::arguments::resolve_index_range;
+use crate::handlers::json::cost::JsonExtent;
 use crate::handlers::sorted_set::range::{RangeKind, count_range_members};
 use crate::{AclCategories, CommandFlags, CommandSpec, KeyFlags};
 
@@ -60,6 +61,7 @@ pub(crate) enum Extent {
     Product,
     /// Each element, once for each argument. A pattern can name any key of the slot.
     Sort,
+    Json(JsonExtent),
 }
 
 impl Extent {
@@ -106,7 +108,7 @@ impl Extent {
             "restore" => Self::Payload,
             "lcs" => Self::Product,
             "sort" | "sort_ro" => Self::Sort,
-            _ => Self::AllKeys,
+            _ => JsonExtent::from_name(name).map_or(Self::AllKeys, Self::Json),
         }
     }
 }
@@ -168,6 +170,7 @@ impl CommandSpec {
             | Extent::Difference
             | Extent::StringGrowth
             | Extent::Payload => true,
+            Extent::Json(extent) => extent.has_short_reply(),
             _ => false,
         }
     }
@@ -266,6 +269,7 @@ impl<'a> Estimate<'a> {
                 .map(|size| size.map_or(1, |size| size.memory_bytes))
                 .fold(2, usize::saturating_mul),
             Extent::Sort => self.charge_sort(),
+            Extent::Json(extent) => extent.estimate_cost(self.table, self.now_ms, arguments),
         }
     }
 

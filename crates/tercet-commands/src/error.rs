@@ -9,7 +9,7 @@ use crate::Refusal;
 pub type CommandResult<T = ()> = Result<T, CommandError>;
 
 /// The most bytes of a client's input that an unknown-command error repeats.
-const MAX_QUOTED_BYTES: usize = 128;
+pub(crate) const MAX_QUOTED_BYTES: usize = 128;
 
 /// A failed command. `Display` gives the reply, including its code.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -105,7 +105,7 @@ impl CommandError {
 }
 
 /// Decodes `bytes` up to its first NUL or `max_length`, as C's `%.*s` does.
-fn truncate_text(bytes: &[u8], max_length: usize) -> Cow<'_, str> {
+pub(crate) fn truncate_text(bytes: &[u8], max_length: usize) -> Cow<'_, str> {
     let length = bytes.iter().take(max_length).take_while(|&&byte| byte != 0).count();
     String::from_utf8_lossy(&bytes[..length])
 }

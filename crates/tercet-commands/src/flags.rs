@@ -51,6 +51,7 @@ bitflags! {
         const CONNECTION = 1 << 18;
         const TRANSACTION = 1 << 19;
         const SCRIPTING = 1 << 20;
+        const JSON = 1 << 21;
     }
 
     /// How a command uses a key. `ACCESS` needs ACL read permission; `UPDATE`, `INSERT` and

@@ -31,7 +31,7 @@ mod spec;
 mod syntax;
 mod table;
 
-pub use context::{BlockRequest, Context, KeyFrequencies, Outcome};
+pub use context::{BlockRequest, Context, JSON_CLUSTER_VERSION, KeyFrequencies, Outcome};
 pub use cost::MAX_INLINE_COST;
 pub use documentation::render_documentation;
 pub use error::{CommandError, CommandResult};

@@ -1,6 +1,7 @@
 //! The metadata of one command.
 
 use tercet_resp::ReplyWriter;
+use tercet_wire::ClusterVersion;
 
 use crate::cost::{Extent, ServedWaiters};
 use crate::flags::parse_flag_names;
@@ -45,6 +46,8 @@ pub struct CommandSpec {
     pub(crate) served_waiters: ServedWaiters,
     /// Whether the command counts as a use of its keys.
     pub(crate) touches_keys: bool,
+    /// The command is refused until the cluster has this version.
+    pub(crate) min_cluster_version: ClusterVersion,
     /// Command tips, separated by spaces.
     pub(crate) tips: &'static str,
     /// How the command differs from Redis 7.4; empty if it does not.
@@ -92,6 +95,7 @@ impl CommandSpec {
             extent: Extent::from_name(name),
             served_waiters: ServedWaiters::from_name(name),
             touches_keys: true,
+            min_cluster_version: ClusterVersion::FIRST,
             tips: "",
             difference: "",
             is_refused: false,
@@ -114,6 +118,10 @@ impl CommandSpec {
 
     pub(crate) fn with_residency(self, residency: Residency) -> Self {
         Self { residency, ..self }
+    }
+
+    pub(crate) fn with_min_version(self, min_cluster_version: ClusterVersion) -> Self {
+        Self { min_cluster_version, ..self }
     }
 
     pub(crate) fn without_touch(self) -> Self {

@@ -4,10 +4,10 @@ use tercet_prefetch::PrefetchQueue;
 
 use crate::access_time::AccessTime;
 use crate::hash_index::Item;
-use crate::memory::Buffer;
 use crate::thin_bytes::ThinBytes;
 use crate::value::{LargeValue, ValueType};
 use crate::varint;
+use tercet_buffer::Buffer;
 
 const TYPE_MASK: u8 = 0x07;
 const HAS_DEADLINE: u8 = 0x08;

@@ -9,7 +9,6 @@ pub mod effect;
 mod entry;
 mod hash_index;
 mod hasher;
-mod memory;
 mod page_pool;
 mod plain_allocation;
 mod slab;
@@ -29,10 +28,12 @@ pub use table::{
     LoadedKey, LoadedSegment, MissingNames, Residency, ScanTicket, SegmentBuilder, SlotTable,
     get_hash_prefix,
 };
+pub use tercet_json as json;
 pub use transaction::{
     AccessError, ExpiryUpdate, HashWriter, KeyEvent, KeyMetadata, ListWriter, SetWriter,
     SortedSetWriter, Transaction,
 };
+pub use value::json::JsonView;
 pub use value::list::{End, ListView};
 pub use value::map::{HashView, SetView};
 pub use value::prefetch::{MemberPrefetch, ScoreChange};

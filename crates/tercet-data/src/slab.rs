@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tercet_prefetch::prefetch_bytes_for_write;
 
-use crate::memory;
 use crate::page_pool::{PAGE_BYTES, allocate_page, deallocate_page};
 use crate::plain_allocation::PlainAllocation;
 
@@ -45,7 +44,7 @@ static SIZE_CLASSES: [SizeClass; CLASS_COUNT] = {
         let block_count = (PAGE_BYTES - PAGE_HEADER_BYTES) / (index * ALIGNMENT);
         assert!(block_count < u128::BITS as usize);
         let block_bytes = (PAGE_BYTES - PAGE_HEADER_BYTES) / block_count / ALIGNMENT * ALIGNMENT;
-        let global_bytes = memory::round_to_size_class(index * ALIGNMENT);
+        let global_bytes = tercet_buffer::round_to_size_class(index * ALIGNMENT);
         if block_bytes <= global_bytes || global_bytes > MAX_BYPASS_BYTES {
             classes[index].block_bytes = block_bytes as u16;
         }
@@ -295,7 +294,7 @@ pub(crate) fn is_slab_size(size: usize) -> bool {
 #[inline]
 pub(crate) fn get_block_size(size: usize) -> usize {
     SizeClass::find(size)
-        .map_or_else(|| memory::round_to_size_class(size), |class| class.block_bytes.into())
+        .map_or_else(|| tercet_buffer::round_to_size_class(size), |class| class.block_bytes.into())
 }
 
 /// Allocates uninitialized memory. `size` must not be zero.

@@ -7,8 +7,8 @@ use std::ptr::NonNull;
 use tercet_prefetch::PrefetchQueue;
 
 use crate::hash_index::Item;
-use crate::memory::{Buffer, MAX_SHARED_PAGE_BYTES};
 use crate::slab;
+use tercet_buffer::{Buffer, MAX_SHARED_PAGE_BYTES};
 
 const HEADER_BYTES: usize = size_of::<u16>();
 /// From this length on, the header is saturated and a prefix holds the length.

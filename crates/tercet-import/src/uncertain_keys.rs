@@ -15,6 +15,7 @@ use tercet_rdb::{HashField, RdbValue};
 
 use crate::expiring_hashes::ExpiringHashes;
 use crate::source::commands::SourceState;
+use crate::source::json;
 
 #[derive(Clone, Copy, PartialEq)]
 enum KeyState {
@@ -47,7 +48,7 @@ fn has_uncertain_result(name: &str, arguments: &[&[u8]], source: SourceState) ->
             !has_one_field
         }
         "copy" | "hgetdel" => source.is_valkey,
-        _ => false,
+        _ => name.starts_with("json.") && json::has_uncertain_result(name, arguments, source),
     }
 }
 

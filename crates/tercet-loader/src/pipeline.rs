@@ -47,7 +47,7 @@ fn is_large_collection(value: &RdbValue) -> bool {
         RdbValue::Hash(fields) => {
             is_large(fields.iter().map(|field| field.name.len() + field.value.len()))
         }
-        RdbValue::String(_) | RdbValue::Stream(_) => false,
+        RdbValue::String(_) | RdbValue::Stream(_) | RdbValue::Json(_) => false,
     }
 }
 
@@ -186,7 +186,9 @@ impl Pipeline {
                     }
                     count
                 }
-                RdbValue::String(_) | RdbValue::Stream(_) => panic!("value is not a collection"),
+                RdbValue::String(_) | RdbValue::Stream(_) | RdbValue::Json(_) => {
+                    panic!("value is not a collection")
+                }
             };
             if count == 0 {
                 return;

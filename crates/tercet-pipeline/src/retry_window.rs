@@ -216,7 +216,7 @@ mod tests {
     #[test]
     fn only_guarded_libraries_and_recovered_slots_are_refused() {
         let unguarded = [(make_takeover(100), 100)];
-        assert_eq!(collect_refused_times(FailoverRetry::Unguarded, 0, unguarded), []);
+        assert!(collect_refused_times(FailoverRetry::Unguarded, 0, unguarded).is_empty());
         let writes = [(make_takeover(100), 100), (SlotRecovery::default(), 101)];
         assert_eq!(collect_refused_times(SCATTERED, 0, writes), [100]);
     }
@@ -225,7 +225,7 @@ mod tests {
     fn new_connection_has_a_window_only_if_its_first_write_comes_soon() {
         let writes = [2600, 2800, 3599, 3600, 9000].map(|time| (make_takeover(100), time));
         assert_eq!(collect_refused_times(SCATTERED, 500, writes), [2600, 2800, 3599]);
-        assert_eq!(collect_refused_times(SCATTERED, 500, [(make_takeover(100), 3100)]), []);
+        assert!(collect_refused_times(SCATTERED, 500, [(make_takeover(100), 3100)]).is_empty());
     }
 
     #[test]
@@ -250,7 +250,7 @@ mod tests {
     fn older_connection_has_one_window_from_its_first_write() {
         let writes = [5000, 5200, 5999, 6000, 9000].map(|time| (make_takeover(100), time));
         assert_eq!(collect_refused_times(SCATTERED, 0, writes), [5000, 5200, 5999]);
-        assert_eq!(collect_refused_times(FailoverRetry::Within(DURATION), 0, writes), []);
+        assert!(collect_refused_times(FailoverRetry::Within(DURATION), 0, writes).is_empty());
     }
 
     #[test]
@@ -272,7 +272,7 @@ mod tests {
         let recovery = SlotRecovery { outage_end: Some(make_time(100)), ..Default::default() };
         let writes = [1099, 1300, 2098, 2099].map(|time| (recovery, time));
         assert_eq!(collect_refused_times(SCATTERED, 0, writes), [1099, 1300, 2098]);
-        assert_eq!(collect_refused_times(SCATTERED, 0, [(recovery, 5000)]), []);
+        assert!(collect_refused_times(SCATTERED, 0, [(recovery, 5000)]).is_empty());
     }
 
     #[test]

@@ -176,6 +176,7 @@ impl<R: Read> Decoder<R> {
             HASH_LISTPACK_WITH_TEMPLATE | HASH_ARRAY_WITH_TEMPLATE => {
                 self.read_hash_with_template(type_byte)?
             }
+            MODULE => RdbValue::Json(self.read_json()?),
             ROARING_BITMAP => RdbValue::String(self.read_bitmap()?),
             SET_LISTPACK_WITH_DEADLINES => {
                 // A set keeps this encoding after its last deadline has been removed.

@@ -150,6 +150,7 @@ impl Encoder {
             }
             RdbValue::Hash(fields) => self.write_hash(fields),
             RdbValue::Stream(stream) => self.write_stream(stream, suffix),
+            RdbValue::Json(document) => self.write_json(document),
         }
     }
 

@@ -8,7 +8,7 @@ use crate::format::*;
 use crate::packed::parse_number;
 use crate::recording_reader::RecordingReader;
 use crate::template::Templates;
-use crate::{Dialect, RdbError, RdbValue, Result, decode_value};
+use crate::{Dialect, RdbError, RdbValue, Result, decode_value, module};
 
 /// Lower bytes are value types.
 const MIN_OPCODE: u8 = NO_EVICTION;
@@ -28,9 +28,6 @@ const FIRST_VERSION_WITH_CHECKSUM: u16 = 5;
 
 /// Exceeds every encoding of an empty collection, and of an empty node of a list.
 const MAX_EMPTY_CONTAINER_BYTES: usize = 32;
-
-const MODULE_NAME_ALPHABET: &[u8; 64] =
-    b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
 
 #[derive(Debug)]
 pub enum FileEntry {
@@ -221,7 +218,7 @@ impl<R: BufRead> FileReader<R> {
     /// Reads elements of the current key's value until they exceed `part_bytes`, without decoding
     /// them, for [`Self::get_value_part`]. Returns whether more elements remain.
     ///
-    /// A string, a stream or a packed collection is always one part.
+    /// A string, a stream, a document or a packed collection is always one part.
     pub fn read_value_part(&mut self, part_bytes: usize) -> Result<bool> {
         self.decoder.input.restart_recording();
         self.part.output.clear();
@@ -291,7 +288,7 @@ impl<R: BufRead> FileReader<R> {
                 entries.iter().for_each(|(member, _)| handle_member(member));
             }
             RdbValue::Hash(fields) => fields.iter().for_each(|field| handle_member(&field.name)),
-            RdbValue::String(_) | RdbValue::List(_) | RdbValue::Stream(_) => {}
+            RdbValue::String(_) | RdbValue::List(_) | RdbValue::Stream(_) | RdbValue::Json(_) => {}
         }
         Ok(())
     }
@@ -339,22 +336,18 @@ impl<R: BufRead> FileReader<R> {
     }
 
     fn read_module_metadata(&mut self) -> Result<FileEntry> {
-        // Nine characters of 6 bits, then a version of 10 bits.
-        let module_id = self.decoder.read_length()?;
-        let get_character =
-            |index| MODULE_NAME_ALPHABET[(module_id >> (58 - 6 * index)) as usize % 64];
-        let name = (0..9).map(get_character).map(char::from).collect();
+        let name = module::decode_name(self.decoder.read_length()?);
         self.skip_module_fields().map(|()| FileEntry::ModuleMetadata(name))
     }
 
     fn skip_module_fields(&mut self) -> Result<()> {
         loop {
             let field = match self.decoder.read_length()? {
-                0 => return Ok(()),
-                1 | 2 => Field::Length,
-                3 => Field::Fixed(4),
-                4 => Field::Fixed(8),
-                5 => Field::String,
+                module::END => return Ok(()),
+                module::SIGNED | module::UNSIGNED => Field::Length,
+                module::FLOAT => Field::Fixed(4),
+                module::DOUBLE => Field::Fixed(8),
+                module::STRING => Field::String,
                 _ => return Err(RdbError::Invalid("module field")),
             };
             self.record_fields(&[field])?;

@@ -8,6 +8,7 @@ pub(crate) const SET: u8 = 2;
 pub(crate) const SORTED_SET_WITH_TEXT_SCORES: u8 = 3;
 pub(crate) const HASH: u8 = 4;
 pub(crate) const SORTED_SET: u8 = 5;
+pub(crate) const MODULE: u8 = 7;
 pub(crate) const HASH_ZIPMAP: u8 = 9;
 pub(crate) const LIST_ZIPLIST: u8 = 10;
 pub(crate) const SET_INTSET: u8 = 11;
@@ -53,7 +54,7 @@ pub(crate) fn check_version(version: u16) -> Result<()> {
 /// Names a type or an opcode that cannot be decoded.
 pub(crate) fn describe_type(type_byte: u8) -> &'static str {
     match type_byte {
-        6 | 7 => "a module's type",
+        6 => "a module's type",
         23 => "a path hash",
         28 => "an array",
         SET_LISTPACK_WITH_DEADLINES | 35 => "a set whose members expire",

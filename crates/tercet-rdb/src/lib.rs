@@ -1,7 +1,7 @@
 //! Redis's RDB format, as used in DUMP payloads and snapshot files.
 //!
 //! The decoder reads every encoding of strings, lists, sets, sorted sets, hashes and streams that
-//! Redis up to 8.12 and Valkey up to 9.2 write. It trusts no length in its input. The encoder writes
+//! Redis up to 8.12 and Valkey up to 9.2 write, and the text encoding of JSON documents. It trusts no length in its input. The encoder writes
 //! the plain encodings of RDB version 11 (Redis 7.2), and one [`Dialect`] of field deadlines.
 
 #![forbid(unsafe_code)]
@@ -12,6 +12,7 @@ mod encoder;
 mod file;
 mod file_writer;
 mod format;
+mod module;
 mod packed;
 mod recording_reader;
 mod stream;
@@ -38,6 +39,10 @@ pub enum RdbError {
     UnsupportedVersion(u16),
     #[error("RDB type {0} is not supported: it is {kind}", kind = format::describe_type(*.0))]
     UnsupportedType(u8),
+    #[error("the module type {name} is not supported in encoding version {version}")]
+    UnsupportedModuleType { name: String, version: u16 },
+    #[error(transparent)]
+    Json(#[from] tercet_data::json::JsonError),
     #[error("the server wrote the RDB data while it was importing slots from another")]
     UnfinishedSlotMigration,
     #[error("RDB data expands beyond its limit")]

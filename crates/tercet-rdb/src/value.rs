@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use tercet_data::json::PackedValue;
 use tercet_data::stream::Stream;
 use tercet_data::{AccessError, End, ExpiryUpdate, Transaction, ValueView};
 
@@ -28,6 +29,7 @@ pub enum RdbValue<'a> {
     SortedSet(Vec<(Bytes<'a>, f64)>),
     Hash(Vec<HashField<'a>>),
     Stream(Cow<'a, Stream>),
+    Json(PackedValue),
 }
 
 impl<'a> From<ValueView<'a>> for RdbValue<'a> {
@@ -48,6 +50,7 @@ impl<'a> From<ValueView<'a>> for RdbValue<'a> {
                 Self::Hash(fields.collect())
             }
             ValueView::Stream(stream) => Self::Stream(Cow::Borrowed(stream)),
+            ValueView::Json(view) => Self::Json(view.to_packed()),
         }
     }
 }
@@ -84,6 +87,7 @@ impl RdbValue<'_> {
                     }
                 }
             }
+            Self::Json(document) => transaction.set_json(key, document)?,
             Self::Stream(stream) => stream.encode_as_deltas(|delta| {
                 transaction
                     .apply_stream_delta(key, delta)

@@ -144,7 +144,7 @@ mod tests {
         let uses = [9, 2, 301, 5, 300, 5].map(|idle_seconds| (idle_seconds, true));
         assert_eq!(select_keys(&[], uses, 100), [0, 1, 3, 4, 5]);
         assert_eq!(select_keys(&[], uses, 2), [1, 3]);
-        assert_eq!(select_keys(&[], uses, 0), []);
+        assert!(select_keys(&[], uses, 0).is_empty());
     }
 
     #[test]

@@ -61,6 +61,7 @@ impl LineWriter<'_> {
                     })
                 }
                 Change::RemoveIndexes(offsets) => Some(Operation::RemoveOffsets { offsets }),
+                Change::UpdateJson(delta) => Some(delta.into()),
                 Change::UpdateStream(delta) => {
                     self.write_stream_delta(key, delta).map(|()| None)?
                 }

@@ -4,8 +4,8 @@ use base64::display::Base64Display;
 use base64::engine::general_purpose::STANDARD;
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
-use tercet_data::End;
 use tercet_data::stream::{StreamEntry, StreamId};
+use tercet_data::{End, json};
 use tercet_loader::format_stream_id;
 
 /// A JSON string if it is valid UTF-8, and otherwise `{"base64": "..."}`.
@@ -86,6 +86,39 @@ impl<'a> Element<'a> {
 pub enum Value<'a> {
     String(Text<'a>),
     Elements(Vec<Element<'a>>),
+    /// The text. A consumer's parser could round the integers of an embedded value.
+    Json(String),
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+pub enum PathStep<'a> {
+    Name(Text<'a>),
+    Index(usize),
+}
+
+impl<'a> From<json::Delta<'a>> for Operation<'a> {
+    fn from(delta: json::Delta<'a>) -> Self {
+        use json::Operation::*;
+        let mut path = Vec::from_iter(delta.location.iter_steps().map(|step| match step {
+            json::Step::Name(name) => PathStep::Name(Text(name)),
+            json::Step::Index(index) => PathStep::Index(index),
+        }));
+        if let AddMember { name, .. } | RemoveMember { name } = delta.operation {
+            path.push(PathStep::Name(Text(name)));
+        }
+        match delta.operation {
+            Replace(value) | AddMember { value, .. } => {
+                Self::SetJson { path, value: value.to_string() }
+            }
+            RemoveMember { .. } => Self::RemoveJson { path },
+            Splice { index, removed_count, elements } => {
+                let value = json::Value::Array(elements).to_string();
+                Self::SpliceJson { path, offset: index, count: removed_count, value }
+            }
+            AppendString(text) => Self::AppendJson { path, value: Text(text) },
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -136,6 +169,23 @@ pub enum Operation<'a> {
     },
     RemoveOffsets {
         offsets: Vec<usize>,
+    },
+    SetJson {
+        path: Vec<PathStep<'a>>,
+        value: String,
+    },
+    RemoveJson {
+        path: Vec<PathStep<'a>>,
+    },
+    SpliceJson {
+        path: Vec<PathStep<'a>>,
+        offset: usize,
+        count: usize,
+        value: String,
+    },
+    AppendJson {
+        path: Vec<PathStep<'a>>,
+        value: Text<'a>,
     },
     DeleteEntry {
         id: Id,

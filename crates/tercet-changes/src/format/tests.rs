@@ -35,6 +35,34 @@ fn record_has_the_documented_lines() {
 }
 
 #[test]
+fn document_has_the_documented_lines() {
+    let mut table = tercet_data::SlotTable::new(tercet_data::KeyHasher::new(1));
+    for (command, expected) in [
+        (
+            r#"JSON.SET k $ {"a":[1,"s"]}"#,
+            r#""put","type":"ReJSON-RL","value":"{\"a\":[1,\"s\"]}""#,
+        ),
+        ("JSON.NUMINCRBY k $..[0] 2", r#""set_json","path":["a",0],"value":"3""#),
+        ("JSON.SET k $.b null", r#""set_json","path":["b"],"value":"null""#),
+        ("JSON.DEL k $.b", r#""remove_json","path":["b"]"#),
+        (r#"JSON.STRAPPEND k a[-1] "t""#, r#""append_json","path":["a",1],"value":"t""#),
+        (
+            "JSON.ARRAPPEND k a 4 5",
+            r#""splice_json","path":["a"],"offset":2,"count":0,"value":"[4,5]""#,
+        ),
+    ] {
+        let (arguments, mut effects) =
+            (Vec::from_iter(command.split(' ').map(str::as_bytes)), Vec::new());
+        let (mut transaction, mut reply) = (table.begin(0, &mut effects), Vec::new());
+        let reply = tercet_resp::ReplyWriter::new(&mut reply, tercet_resp::Protocol::Resp2);
+        let context = &mut tercet_commands::Context::new(&mut transaction, reply);
+        _ = tercet_commands::resolve_command(&arguments).unwrap().execute(context, &arguments);
+        let line = format_record(effects);
+        assert!(line.ends_with(&format!("\"op\":{expected},\"end\":true}}\n")), "{line}");
+    }
+}
+
+#[test]
 fn large_value_has_bounded_lines_in_any_order_of_its_effects() {
     let format_set = |numbers: &mut dyn Iterator<Item = u32>| {
         let mut effects = Vec::new();

@@ -41,6 +41,11 @@ impl LineWriter<'_> {
                 );
                 return Ok(());
             }
+            ValueView::Json(view) => {
+                let text = Value::Json(view.get_latest().to_string());
+                self.write_line(Some(key), create_put(ValueType::Json, text));
+                return Ok(());
+            }
             ValueView::Hash(hash) => (
                 ValueType::Hash,
                 &mut sort_items(hash.iter()).filter_map(move |(field, value)| {

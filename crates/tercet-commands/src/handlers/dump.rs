@@ -6,7 +6,7 @@ use tercet_rdb::{RdbError, RdbValue, decode_payload_within};
 use super::expiry::TimeFormat;
 use super::key::delete_key;
 use crate::arguments::{Options, parse_integer};
-use crate::{CommandError, CommandResult, Context, EventClasses};
+use crate::{CommandError, CommandResult, Context, EventClasses, JSON_CLUSTER_VERSION};
 
 /// A larger value exceeds the limit of a log record.
 const MAX_EXPANDED_BYTES: u64 = 1 << 30;
@@ -59,8 +59,13 @@ pub(crate) fn execute_restore(context: &mut Context, arguments: &[&[u8]]) -> Com
             RdbError::ChecksumMismatch | RdbError::UnsupportedVersion(_) => {
                 "DUMP payload version or checksum are wrong".into()
             }
+            RdbError::Json(error) => error.into(),
+            RdbError::UnsupportedModuleType { .. } => format!("Bad data format: {error}").into(),
             _ => "Bad data format".into(),
         })?;
+    if matches!(value, RdbValue::Json(_)) {
+        context.check_version("a JSON document", JSON_CLUSTER_VERSION)?;
+    }
     context.reply.write_ok();
     if deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms) {
         return delete_key(context, key).map(drop);

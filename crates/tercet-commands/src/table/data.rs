@@ -34,8 +34,9 @@ macro_rules! bind {
         |context, arguments| $handler(context, arguments, $variant)
     };
 }
+pub(super) use bind;
 
-fn define_data(
+pub(super) fn define_data(
     name: &'static str,
     arity: i32,
     attributes: &str,
@@ -56,6 +57,7 @@ pub(super) fn define_groups() -> Vec<Group> {
         ("hyperloglog", define_hyperloglog_commands()),
         ("geo", define_geo_commands()),
         ("stream", define_stream_commands()),
+        ("json", super::json::define_json_commands()),
     ]
 }
 

@@ -1,6 +1,7 @@
 //! The command table. Arity, flags, key positions and tips are those of Redis 7.2.
 
 mod data;
+mod json;
 mod server;
 
 pub use server::ServerCommand;

@@ -15,8 +15,8 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const MAX_INLINE_TIME: Duration = Duration::from_millis(5);
 
-/// Everyday commands, which must stay on the event loop. `s`, `h`, `l`, `t`, `z` and `x` are a large
-/// string, hash, list, set, sorted set and stream.
+/// Everyday commands, which must stay on the event loop. `s`, `h`, `l`, `t`, `z`, `x` and `j` are a large
+/// string, hash, list, set, sorted set, stream and document.
 const CHEAP_COMMANDS: &str = "\
     get s|mget s s|getrange s 0 -1|substr s 0 9|strlen s|getbit s 9|setbit s 9 1|setrange s 9 v|\
     bitfield s set u8 #9 1|bitfield_ro s get u8 0|set s v|setex s 9 v|psetex s 9 v|setnx s v|mset z v|\
@@ -44,6 +44,11 @@ const CHEAP_COMMANDS: &str = "\
     xreadgroup group g c count 10 streams x >|xclaim x g d 0 70000-1|xautoclaim x g d 0 0 count 10|\
     xdelex x ids 1 50001-1|xackdel x g ids 1 50002-1|xnack x g fail ids 1 50003-1|msetex 1 s v|\
     zmovemember z d members 1 777|pfadd p a|pfcount p|pfmerge p p|\
+    json.get j $.o.7 l[9]|json.mget j j .o.7|json.resp j .o.7|json.type j|json.objlen j .o|json.arrlen j $.l|\
+    json.strlen j .s|json.numincrby j $.o.7 1|json.nummultby j l[9] 2|json.toggle j $.b|json.set j $.o.a []|\
+    json.mset j $.o.8 1 j $.l[8] 1|json.merge j $.o.9 {}|json.del j $.o.10|json.forget j l[0]|json.clear j .o.11|\
+    json.arrappend j .l 1|json.arrinsert j .l 5 1|json.arrpop j .l 0|json.strappend j .s \"v\"|\
+    json.debug memory j .b|json.set j $ 1|json.del j|\
     get e|mget e e e|exists e|ttl e|llen e|sadd e a|append e v|sinter absent e|set e v";
 
 /// The worst cases of the commands that can take long. `o` has one very large element among small
@@ -74,6 +79,9 @@ const OTHER_COMMANDS: &str = "\
     digest s|set s v ifdeq 0123456789abcdef|delex s ifdeq 0123456789abcdef|zmove z d byscore 0 +inf|\
     lmovem l d left left count 99999999 obo|blmovem l d left left 0 count 99999999 bulk|\
     bzmove z d min 0 count 99999999|xtrim x maxlen ~ 999999 acked|\
+    json.get j|json.get j indent v .s|json.mget j j $|json.resp j|json.objkeys j .o|json.arrindex j .l -1|\
+    json.debug fields j|json.debug depth j|json.type j $..*|json.numincrby j $.l[*] 1|json.get j $.l[?@<0]|\
+    copy j d|dump j|json.arrtrim j .l 0 0|json.del j .o|json.set j .l 1|json.merge j $ {\"o\":null}|json.clear j .o|\
     xgroup setid x g 0|xgroup delconsumer x g c|xgroup destroy x g";
 
 fn read_cpu_time() -> Duration {
@@ -81,9 +89,9 @@ fn read_cpu_time() -> Duration {
 }
 
 impl TestSlot {
-    /// Creates `key` unless it still has most of its memory.
+    /// Creates `key` unless it still has most of its memory. A document is always created again.
     fn create_large_key(&mut self, key: &str, length: usize) {
-        let is_large = |size: tercet_data::KeySize| size.memory_bytes > length;
+        let is_large = |size: tercet_data::KeySize| size.memory_bytes > length && key != "j";
         if self.table.measure_key(key.as_bytes(), self.now_ms).is_some_and(is_large) {
             return;
         }
@@ -108,6 +116,14 @@ impl TestSlot {
             "e" => {
                 self.get_reply("hset e live v");
                 self.now_ms += 2;
+            }
+            "j" => {
+                let members = String::from_iter((0..length).map(|index| format!("\"{index}\":1,")));
+                let (elements, string) = ("1,".repeat(length), "v".repeat(length));
+                let text = format!(
+                    r#"{{"o":{{{members}"a":1}},"l":[{elements}1],"s":"{string}","b":true}}"#
+                );
+                self.assert_reply(&format!("json.set j $ {text}"), "+OK");
             }
             "x" => {
                 (1..=length)
@@ -158,7 +174,7 @@ fn find_slow_commands(length: usize) -> BTreeMap<&'static str, Duration> {
         get_all_commands().iter().filter(is_data_command).map(|spec| spec.name).collect();
     for (command, is_cheap) in cases.into_iter().flatten() {
         untested_names.remove(resolve_command(&split_arguments(command)).unwrap().name);
-        for key in command.split(' ').filter(|word| word.len() == 1 && "shltzxoe".contains(word)) {
+        for key in command.split(' ').filter(|word| word.len() == 1 && "shltzxoej".contains(word)) {
             slot.create_large_key(key, length);
         }
         slot.get_reply("del d");

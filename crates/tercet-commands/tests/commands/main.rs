@@ -3,6 +3,7 @@
 mod blocking;
 mod cost;
 mod expiry;
+mod json;
 mod later_commands;
 mod limits;
 mod metadata;

@@ -295,6 +295,7 @@ impl Execution {
             (self.now_ms == self.max_clock_ms).then(|| log.resolve_wall_clock_ms(self.now));
         let clock_uncertainty_ms = log.get_clock_uncertainty_ms(self.now);
         let dump_dialect = self.dump_dialect;
+        let cluster_version = self.worker.node.network.get_cluster_version();
         let (mut internal_error, mut has_relative_deadline) = (None, false);
         let outcome;
         (outcome, self.missed_keys) = self.access_table(|transaction, events, _| {
@@ -318,7 +319,7 @@ impl Execution {
             );
             (context.events, context.wall_clock_ms) = (events, wall_clock_ms);
             context.clock_uncertainty_ms = clock_uncertainty_ms;
-            context.dialect = dump_dialect;
+            (context.dialect, context.cluster_version) = (dump_dialect, cluster_version);
             context.key_frequencies = Some(key_statistics);
             (context.is_retry, context.is_no_touch) = (is_retry, is_no_touch);
             let outcome = spec.execute(&mut context, arguments);

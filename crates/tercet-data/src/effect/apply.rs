@@ -4,7 +4,7 @@ use super::{Effect, EffectClass, EffectError, Opcode};
 use crate::entry::Entry;
 use crate::value::list::{self, End, PackedList};
 use crate::value::sorted_set::{self, PackedSortedSet};
-use crate::value::{LargeValue, MAX_PACKED_BYTES, ValueType, map, string};
+use crate::value::{LargeValue, MAX_PACKED_BYTES, ValueType, json, map, string};
 use crate::varint;
 
 /// Applies an effect to the state of its key. `None` is an absent key.
@@ -56,6 +56,10 @@ fn decode_value(Effect { opcode, key, mut body, .. }: Effect<'_>) -> Option<Entr
     if opcode == Opcode::PutString {
         return Some(string::create_entry(key, body, deadline_ms));
     }
+    if opcode == Opcode::PutJson {
+        return tercet_json::Value::decode(body)
+            .map(|_| json::create_entry(key, body, deadline_ms));
+    }
     let (value_type, is_valid): (_, fn(_) -> bool) = match opcode {
         Opcode::PutHash => (ValueType::Hash, map::packed::is_valid),
         Opcode::PutSet => (ValueType::Set, map::packed::is_valid),
@@ -105,6 +109,7 @@ fn apply_delta(entry: &mut Entry, Effect { opcode, mut body, .. }: Effect<'_>) -
             LargeValue::Stream(stream) => stream.apply_delta(body)?,
             _ => return None,
         },
+        (Opcode::UpdateJson, ValueType::Json) => drop(json::apply_delta(entry, body)?),
         (_, ValueType::List) => apply_list_delta(entry, opcode, body)?,
         _ => return None,
     }

@@ -48,6 +48,7 @@ pub enum Change<'a> {
     /// In descending order.
     RemoveIndexes(Vec<usize>),
     UpdateStream(StreamDelta<'a>),
+    UpdateJson(tercet_json::Delta<'a>),
 }
 
 fn read_all<'a, T>(
@@ -92,7 +93,9 @@ impl<'a> Effect<'a> {
             },
             RemoveIndexes => Change::RemoveIndexes(read_all(body, varint::read_usize)?),
             UpdateStream => Change::UpdateStream(postcard::from_bytes(body).ok()?),
-            Delete | PutString | PutHash | PutList | PutSet | PutSortedSet | PutStream | Clear => {
+            UpdateJson => Change::UpdateJson(tercet_json::Delta::decode(body)?),
+            Delete | PutString | PutHash | PutList | PutSet | PutSortedSet | PutStream
+            | PutJson | Clear => {
                 return None;
             }
         })

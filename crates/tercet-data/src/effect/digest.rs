@@ -178,6 +178,7 @@ impl DigestBuilder {
         };
         match value.view(&[]) {
             ValueView::String(value) => add_bytes(value),
+            ValueView::Json(view) => add_bytes(view.to_packed().as_bytes()),
             ValueView::List(list) => {
                 let parts = list.iter().map(SequenceHash::from_element).chain([back]);
                 add_bytes(&parts.fold(front, SequenceHash::append_sequence).hash.to_le_bytes());

@@ -1,15 +1,28 @@
 //! Lets storage estimate how much of a collection's history is still live, without replaying it.
 
+use tercet_json::{Collection, Delta, MAX_PACKED_BYTES, Operation, Value};
+
 use super::{Effect, Opcode};
 use crate::stream::StreamDelta;
 use crate::varint;
 
-/// Members, list elements, stream entries and pending entries. An overwritten member counts as
+/// Members, list elements, stream entries, pending entries and the items of documents.
+/// An overwritten member counts as
 /// added again, and the contents of a packed value are not counted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct ElementCounts {
     pub added_count: u64,
     pub removed_count: u64,
+}
+
+/// A removal does not say what it removes, so a small array or object counts only as an item itself.
+fn count_json_items(value: Value) -> usize {
+    let items = value.as_collection().filter(|_| value.packed_length() > MAX_PACKED_BYTES);
+    items.map_or(0, count_with_descendants)
+}
+
+fn count_with_descendants(items: Collection) -> usize {
+    items.iter().map(|item| 1 + count_json_items(item.value)).sum()
 }
 
 impl ElementCounts {
@@ -34,6 +47,21 @@ impl ElementCounts {
                 Ok(StreamDelta::Trim(count)) => (0, count),
                 Ok(StreamDelta::Acknowledge { ids, .. }) => (0, ids.len()),
                 _ => return,
+            },
+            PutJson => match varint::read(&mut body) {
+                Some(_) if body.len() > MAX_PACKED_BYTES => {
+                    (Value::decode(body).map_or(0, count_json_items), 0)
+                }
+                _ => return,
+            },
+            UpdateJson => match Delta::decode(body).map(|delta| delta.operation) {
+                Some(Operation::Replace(value)) => (count_json_items(value), 0),
+                Some(Operation::AddMember { value, .. }) => (1 + count_json_items(value), 0),
+                Some(Operation::RemoveMember { .. }) => (0, 1),
+                Some(Operation::Splice { removed_count, elements, .. }) => {
+                    (count_with_descendants(elements), removed_count)
+                }
+                Some(Operation::AppendString(_)) | None => return,
             },
             _ => return,
         };

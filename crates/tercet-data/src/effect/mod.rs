@@ -82,6 +82,8 @@ define_opcodes! {
     PutSortedSet = 0x06,
     /// Deadline. Creates an empty stream.
     PutStream = 0x07,
+    /// Deadline, packed JSON value.
+    PutJson = 0x08,
     /// Empty body. Applies to hashes, sets and sorted sets.
     RemoveMember = 0x40,
     /// The field's deadline, its value.
@@ -112,6 +114,8 @@ define_opcodes! {
     UpdateStream = 0x89,
     /// The indexes of the list elements to remove, in descending order.
     RemoveIndexes = 0x8a,
+    /// A [`tercet_json::Delta`].
+    UpdateJson = 0x8b,
     /// Empty body.
     Clear = 0xc0,
 }

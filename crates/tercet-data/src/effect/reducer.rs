@@ -19,7 +19,7 @@ const MAX_FOLDED_MEMBER_BYTES: usize = 4 * MAX_PACKED_BYTES;
 /// Reduces a sorted stream of one slot's effects to an equivalent sorted stream without
 /// superseded effects.
 ///
-/// Member updates stream through in bounded memory. A list, string or stream whose replacement
+/// Member updates stream through in bounded memory. A list, string, stream or document whose replacement
 /// is in the input is materialized in order to fold its deltas.
 #[derive(Default)]
 pub struct Reducer {

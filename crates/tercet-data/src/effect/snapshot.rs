@@ -43,7 +43,7 @@ impl EffectEncoder<'_> {
         batch.flush(self);
     }
 
-    /// Appends effects that replace the key with `entry`: one for a string or a packed
+    /// Appends effects that replace the key with `entry`: one for a string, a document or a packed
     /// collection, otherwise an empty collection followed by its contents.
     pub(crate) fn put_entry(&mut self, entry: &Entry) {
         self.put_entry_in_parts(entry, |_| {});
@@ -62,15 +62,18 @@ impl EffectEncoder<'_> {
             ValueType::Set => Opcode::PutSet,
             ValueType::SortedSet => Opcode::PutSortedSet,
             ValueType::Stream => Opcode::PutStream,
+            ValueType::Json => Opcode::PutJson,
         };
-        let view = entry.view(&[]);
+        let (view, deadline) = (entry.view(&[]), [entry.deadline_ms().unwrap_or(0)]);
         if let (Payload::Inline(bytes), _) | (_, ValueView::String(bytes)) = (entry.payload(), view)
         {
-            return self.append(opcode, None, &[entry.deadline_ms().unwrap_or(0)], bytes);
+            return self.append(opcode, None, &deadline, bytes);
+        } else if let ValueView::Json(view) = view {
+            return self.append(opcode, None, &deadline, view.to_packed().as_bytes());
         }
         self.put_empty_value(opcode, entry.deadline_ms());
         match view {
-            ValueView::String(_) => {}
+            ValueView::String(_) | ValueView::Json(_) => {}
             ValueView::Stream(stream) => stream.encode_as_deltas(|delta| {
                 self.append(Opcode::UpdateStream, None, &[], delta);
                 drain(self.output);

@@ -1,7 +1,6 @@
 //! One bounded open-addressing table of a hash index.
 
 use super::Item;
-use crate::memory;
 
 const TAG_BITS: u32 = u16::BITS;
 const LINEAR_PROBE_LIMIT: usize = 16;
@@ -32,8 +31,8 @@ impl<T: Item> Segment<T> {
         items: impl Iterator<Item = T>,
     ) -> Self {
         let bucket_bytes = size_of::<Option<T>>();
-        let capacity =
-            memory::round_to_size_class((item_count * 5 / 4 + 3) * bucket_bytes) / bucket_bytes;
+        let capacity = tercet_buffer::round_to_size_class((item_count * 5 / 4 + 3) * bucket_bytes)
+            / bucket_bytes;
         let home_count = capacity - (capacity / 16).min(12);
         let mut segment = Self {
             buckets: Vec::with_capacity(capacity),
@@ -57,7 +56,8 @@ impl<T: Item> Segment<T> {
     fn extend_to_include(&mut self, index: usize) {
         if index == self.buckets.len() {
             let bucket_bytes = size_of::<Option<T>>();
-            let capacity = memory::round_to_size_class((index + 1) * bucket_bytes) / bucket_bytes;
+            let capacity =
+                tercet_buffer::round_to_size_class((index + 1) * bucket_bytes) / bucket_bytes;
             self.buckets.reserve_exact(capacity - index);
             self.buckets.resize_with(capacity, || None);
         }

@@ -6,8 +6,8 @@
 //! length prefix, so a scan skips an entry without reading its items.
 
 use super::StreamId;
-use crate::memory::relocate_buffer;
 use crate::varint;
+use tercet_buffer::relocate_buffer;
 
 /// The defaults of Redis's `stream-node-max-entries` and `stream-node-max-bytes`.
 pub const MAX_CHUNK_ENTRY_COUNT: usize = 100;

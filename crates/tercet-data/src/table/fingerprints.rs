@@ -5,7 +5,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use crate::memory::round_to_size_class;
+use tercet_buffer::round_to_size_class;
 
 /// The leading bits of a key's hash that an evicted key keeps. Storage's filters use the same bits.
 pub const FINGERPRINT_BITS: u32 = 28;

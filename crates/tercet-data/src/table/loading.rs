@@ -41,7 +41,7 @@ impl LoadedKey {
         Ok(builder.finish())
     }
 
-    /// The name, type and deadline of a string, list or stream, from the first effects of the reply
+    /// The name, type and deadline of a string, list, stream or document, from the first effects of the reply
     /// to its fetch. `None` for the other types, which have member ranges.
     pub fn decode_name(effects: &[u8]) -> Result<Option<Self>, EffectError> {
         let mut effect = Effect::decode(effects)?;
@@ -49,6 +49,7 @@ impl LoadedKey {
             Opcode::PutString => ValueType::String,
             Opcode::PutList => ValueType::List,
             Opcode::PutStream => ValueType::Stream,
+            Opcode::PutJson => ValueType::Json,
             _ => return Ok(None),
         };
         let deadline_ms = read_deadline(&mut effect.body).ok_or(effect.to_error())?;

@@ -5,8 +5,8 @@ use super::fingerprints::State;
 use super::scans::Scans;
 use super::versions::{RollbackScope, Undo};
 use crate::entry::Entry;
-use crate::memory::Buffer;
-use crate::value::{LargeValue, list, map, sorted_set};
+use crate::value::{LargeValue, json, list, map, sorted_set};
+use tercet_buffer::Buffer;
 
 /// Reverts one change of `entry`, which is not a replacement.
 fn apply_undo(entry: &mut Entry, key_hash: u64, undo: Undo) {
@@ -32,6 +32,9 @@ fn apply_undo(entry: &mut Entry, key_hash: u64, undo: Undo) {
         },
         Undo::Push(end) => list::remove_range(entry, end.get_range(1, list::get_length(entry))),
         Undo::Pop(end, element) => list::push(entry, end, &element),
+        Undo::Json(undo) => {
+            drop(json::get_document(entry).expect("value is large").apply_undo(&undo))
+        }
     }
 }
 

@@ -12,10 +12,11 @@ use tercet_prefetch::PrefetchQueue;
 
 use super::Garbage;
 use super::fingerprints::SUFFIX_MASK;
-use crate::End;
 use crate::entry::Entry;
+use crate::value::json;
 use crate::value::map::FieldUndo;
 use crate::value::sorted_set::ScoreUndo;
+use crate::{End, ValueType};
 
 pub(crate) type SmallBytes = SmallVec<[u8; 32]>;
 
@@ -44,6 +45,7 @@ pub(crate) enum Undo {
     Score(ScoreUndo),
     Push(End),
     Pop(End, SmallBytes),
+    Json(tercet_json::Undo),
 }
 
 impl Undo {
@@ -90,6 +92,11 @@ impl<'a> Version<'a> {
             _ => None,
         });
         old_deadline.unwrap_or(self.entry.deadline_ms())
+    }
+
+    /// Views revert the changes of all types but JSON without a limit of their own.
+    fn can_revert(self, is_replaced: bool) -> bool {
+        self.entry.value_type() != ValueType::Json || json::can_revert(self.undo_log, is_replaced)
     }
 
     /// A passed deadline must be decided on the latest version, which may have renewed it.
@@ -144,6 +151,11 @@ impl KeyHistory {
         self.undo_log[self.undo_log.len() - count..].iter().find(|undo| undo.is_replacement())
     }
 
+    /// Oldest first.
+    pub fn get_uncommitted(&self) -> &[Undo] {
+        &self.undo_log[self.committed_count..]
+    }
+
     /// The entry of the committed version, if an uncommitted change has replaced it.
     pub fn find_pre_image(&self) -> Option<&Entry> {
         let undo_log = &self.undo_log[self.committed_count..];
@@ -164,7 +176,8 @@ impl KeyHistory {
         if self.key_level_count == 0 && undo_log.len() <= MAX_UNDO_COUNT {
             let entry =
                 get_latest().filter(|entry| Version::from_entry(entry).is_readable(now_ms))?;
-            return Some(Some(Version { entry, undo_log }));
+            let version = Version { entry, undo_log };
+            return version.can_revert(false).then_some(Some(version));
         }
         let length =
             undo_log.iter().take(MAX_UNDO_COUNT).take_while(|undo| !undo.is_replacement()).count();
@@ -174,7 +187,10 @@ impl KeyHistory {
             Some(_) => return None,
         };
         let version = entry.map(|entry| Version { entry, undo_log: &undo_log[..length] });
-        version.is_none_or(|version| version.is_readable(now_ms)).then_some(version)
+        let is_replaced = length < undo_log.len();
+        version
+            .is_none_or(|version| version.is_readable(now_ms) && version.can_revert(is_replaced))
+            .then_some(version)
     }
 }
 

@@ -1,5 +1,6 @@
 //! The only way for commands to read or change a slot table.
 
+mod json;
 mod key_writer;
 mod keyspace;
 mod writers;

@@ -1,6 +1,7 @@
 //! The value types. Each has a packed encoding that is stored inside the entry, a large
 //! encoding, a read-only view, and mutation functions that convert from packed to large.
 
+pub(crate) mod json;
 pub(crate) mod list;
 pub(crate) mod map;
 pub(crate) mod prefetch;
@@ -11,6 +12,7 @@ pub(crate) mod string;
 use crate::entry::{Entry, Payload};
 use crate::stream::Stream;
 use crate::table::versions::Undo;
+use json::JsonView;
 use list::{ChunkedList, ListView};
 use map::{HashView, LargeMap, SetView};
 use sorted_set::{SortedSetView, Tree};
@@ -28,12 +30,21 @@ pub enum ValueType {
     Set,
     SortedSet,
     Stream,
+    /// An entry has three bits for its type, so a later type must be an escape to a second byte.
+    Json,
 }
 
 impl ValueType {
     /// Indexed by discriminant.
-    pub const ALL: [Self; 6] =
-        [Self::String, Self::Hash, Self::List, Self::Set, Self::SortedSet, Self::Stream];
+    pub const ALL: [Self; 7] = [
+        Self::String,
+        Self::Hash,
+        Self::List,
+        Self::Set,
+        Self::SortedSet,
+        Self::Stream,
+        Self::Json,
+    ];
 
     /// Whether storage can return a member range of such a value.
     pub fn has_members(self) -> bool {
@@ -42,7 +53,7 @@ impl ValueType {
 
     /// The name that `TYPE` reports.
     pub fn name(self) -> &'static str {
-        ["string", "hash", "list", "set", "zset", "stream"][self as usize]
+        ["string", "hash", "list", "set", "zset", "stream", "ReJSON-RL"][self as usize]
     }
 }
 
@@ -56,6 +67,7 @@ pub(crate) enum LargeValue {
     SortedSet(Tree),
     /// Streams have no packed encoding.
     Stream(Stream),
+    Json(tercet_json::Document),
 }
 
 impl LargeValue {
@@ -71,7 +83,7 @@ impl LargeValue {
             Self::List(list) => list.relocate_chunk(index as usize),
             Self::SortedSet(tree) => tree.relocate_leaf(u32::try_from(index).ok()?),
             Self::Stream(stream) => stream.relocate_chunk(index as usize),
-            Self::String(_) | Self::Map(_) => None,
+            Self::String(_) | Self::Map(_) | Self::Json(_) => None,
         };
         (cursor..end).try_for_each(relocate_block).map_or(0, |()| end)
     }
@@ -84,6 +96,7 @@ impl LargeValue {
                 Self::List(list) => list.heap_bytes(),
                 Self::SortedSet(tree) => tree.heap_bytes(),
                 Self::Stream(stream) => stream.heap_bytes(),
+                Self::Json(document) => document.heap_bytes(),
             }
     }
 }
@@ -97,11 +110,13 @@ pub enum ValueView<'a> {
     Set(SetView<'a>),
     SortedSet(SortedSetView<'a>),
     Stream(&'a Stream),
+    Json(JsonView<'a>),
 }
 
 impl Entry {
     pub fn new_empty(key: &[u8], value_type: ValueType, deadline_ms: Option<u64>) -> Self {
-        // Every packed encoding represents an empty collection as a zero count byte.
+        // Every packed encoding represents an empty collection as a zero count byte. That is
+        // also the JSON value null.
         let payload: &[u8] = if value_type == ValueType::String { &[] } else { &[0] };
         let mut entry = Self::new(key, value_type, deadline_ms, payload);
         if value_type == ValueType::Stream {
@@ -123,6 +138,7 @@ impl Entry {
                 Some(LargeValue::Stream(stream)) => ValueView::Stream(stream),
                 _ => unreachable!("value is not a stream"),
             },
+            ValueType::Json => ValueView::Json(JsonView::new(self, undo_log)),
         }
     }
 
@@ -189,6 +205,7 @@ impl Entry {
             }
             ValueView::SortedSet(_) => "skiplist",
             ValueView::Stream(_) => "stream",
+            ValueView::Json(_) => "raw",
         }
     }
 }

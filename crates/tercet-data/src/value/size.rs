@@ -5,6 +5,9 @@ use crate::SlotTable;
 use crate::entry::Entry;
 use crate::table::versions::KeyHistory;
 
+/// Visiting this much of a packed document costs about as much as visiting an element.
+const JSON_ELEMENT_BYTES: usize = 8;
+
 /// The size of the largest pair, chunk or leaf that a collection has ever had.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct MaxBlockSize(u32);
@@ -43,13 +46,14 @@ impl<'a> KeySize<'a> {
             ValueView::Set(set) => set.len(),
             ValueView::SortedSet(set) => set.len(),
             ValueView::Stream(stream) => stream.len(),
+            ValueView::Json(view) => view.get_latest().packed_length().div_ceil(JSON_ELEMENT_BYTES),
         };
         let (max_block_size, expired_field_count) = match entry.as_large() {
             Some(LargeValue::Map(map)) => (map.max_block_size, map.count_expired_fields(now_ms)),
             Some(LargeValue::List(list)) => (list.max_block_size, 0),
             Some(LargeValue::SortedSet(tree)) => (tree.max_block_size, 0),
             Some(LargeValue::Stream(stream)) => (stream.max_block_size, 0),
-            Some(LargeValue::String(_)) | None => Default::default(),
+            Some(LargeValue::String(_) | LargeValue::Json(_)) | None => Default::default(),
         };
         let element_bytes =
             (memory_bytes / element_count.max(1)).max(max_block_size.get_oversized_bytes());
@@ -75,6 +79,12 @@ impl SlotTable {
             Some(LargeValue::Map(map)) => map.count_expired_fields(now_ms),
             _ => 0,
         }
+    }
+
+    /// Whether a read of `key` may use an entry that an uncommitted write has replaced.
+    pub fn has_pre_image(&self, key: &[u8]) -> bool {
+        let history = self.versions.find(self.hasher().hash_key(key), key);
+        history.and_then(KeyHistory::find_pre_image).is_some()
     }
 
     /// Measures the larger of the latest and the committed version of `key`, since a read may use

@@ -2,8 +2,8 @@
 
 use super::{LargeValue, MAX_PACKED_BYTES, ValueType};
 use crate::entry::{Entry, Payload};
-use crate::memory::{self, Buffer};
 use crate::table::versions::Undo;
+use tercet_buffer::Buffer;
 
 /// The longest string, as in Redis.
 pub const MAX_STRING_BYTES: usize = 512 << 20;
@@ -42,7 +42,7 @@ pub(crate) fn set_range(entry: &mut Entry, offset: usize, bytes: &[u8]) -> usize
     }
     if let Some(LargeValue::String(buffer)) = entry.as_large_mut() {
         if length > buffer.capacity() {
-            buffer.reserve_exact(memory::round_to_size_class(length) - buffer.len());
+            buffer.reserve_exact(tercet_buffer::round_to_size_class(length) - buffer.len());
         }
         buffer.resize(length, 0);
         buffer[offset..end].copy_from_slice(bytes);

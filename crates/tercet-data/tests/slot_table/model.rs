@@ -105,7 +105,7 @@ pub fn read_key(transaction: &mut Transaction<'_>, key: &[u8]) -> Option<(Value,
             Value::List(elements)
         }
         ValueView::SortedSet(set) => Value::SortedSet(read_sorted_set(set, random())),
-        ValueView::Stream(_) => panic!("the workload writes no streams"),
+        ValueView::Stream(_) | ValueView::Json(_) => panic!("the workload writes neither type"),
     };
     Some((value, deadline_ms))
 }

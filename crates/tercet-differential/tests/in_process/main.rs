@@ -31,7 +31,9 @@ fn every_data_command_matches_its_reference() {
     for spec in get_all_commands().iter().filter(|spec| matches!(spec.handler, Handler::Data(_))) {
         assert!(
             reports.iter().any(|report| report.succeeded_commands.contains(spec.name))
-                || is_recorded(spec.name),
+                || is_recorded(spec.name)
+                // No reference server has the module. The conformance suites test these.
+                || spec.group == "json",
             "{} never succeeded",
             spec.name
         );

@@ -8,6 +8,7 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tercet_data::effect::decode_effects;
+use tercet_data::json::{self, DeltaList, Location, Operation, PackedValue};
 use tercet_data::stream::{StreamDelta, StreamId, encode_items};
 use tercet_data::{End, ExpiryUpdate, SlotTable, Transaction, ValueView};
 use tercet_engine::{EngineConfig, EngineError, Pacer, ScanRequest, Selection};
@@ -28,6 +29,7 @@ enum ValueKind {
     SortedSet,
     List,
     Stream,
+    Json,
 }
 
 /// An owner's table, and a replica of its log.
@@ -82,7 +84,25 @@ fn list_elements(table: &mut SlotTable) -> Vec<Vec<u8>> {
         Some(ValueView::Stream(stream)) => (stream.iter_from(StreamId::MIN))
             .flat_map(|entry| entry.iter_fields().map(|(_, value)| value.to_vec()))
             .collect(),
+        Some(ValueView::Json(view)) => vec![view.to_packed().as_bytes().to_vec()],
     }
+}
+
+/// Changes an array, which is created if it is absent.
+fn splice_array(transaction: &mut Transaction<'_>, removed: Range<usize>, element: Option<&[u8]>) {
+    if !transaction.contains_key(KEY).unwrap() {
+        transaction.set_json(KEY, &json::Value::EMPTY_ARRAY.into()).unwrap();
+    }
+    let text = element.map(|bytes| {
+        format!("{:?}", String::from_utf8_lossy(&bytes[..60]).escape_default().to_string())
+    });
+    let array =
+        PackedValue::parse_elements(text.as_ref().map(String::as_bytes).as_slice()).unwrap();
+    let (elements, mut deltas) = (array.as_value().as_collection().unwrap(), DeltaList::new(None));
+    let operation =
+        Operation::Splice { index: removed.start, removed_count: removed.len(), elements };
+    deltas.push(Location::ROOT, operation).unwrap();
+    transaction.update_json(KEY, &deltas).unwrap();
 }
 
 fn generate_element(number: u64) -> Vec<u8> {
@@ -116,6 +136,7 @@ fn apply_random_write(
                 assert!(elements.all(|e| transaction.write_sorted_set(KEY).unwrap().remove(&e)));
             }
             ValueKind::List => transaction.write_list(KEY).unwrap().pop(End::Front, removed_count),
+            ValueKind::Json => splice_array(transaction, 0..removed_count, None),
             ValueKind::Stream => {
                 let delta = StreamDelta::Trim(removed_count).encode();
                 transaction.apply_stream_delta(KEY, &delta).unwrap();
@@ -150,6 +171,10 @@ fn apply_random_write(
                 }
             }
         }
+        ValueKind::Json => {
+            let index = index as usize;
+            splice_array(transaction, index..index + usize::from(is_update), Some(&value));
+        }
         ValueKind::Stream => {
             let id = StreamId { milliseconds: numbers.end, sequence: 0 };
             let items = &encode_items(&[&b"field"[..], &element]);
@@ -164,7 +189,7 @@ fn apply_random_write(
 fn read_bytes_follow_the_live_size_for_every_type() {
     use ValueKind::*;
 
-    for (seed, kind) in (0..).zip([String, Hash, Set, SortedSet, List, Stream]) {
+    for (seed, kind) in (0..).zip([String, Hash, Set, SortedSet, List, Stream, Json]) {
         // No checkpoint runs, as on a node whose other data dwarfs the key.
         let mut history = History::new(EngineConfig {
             block_bytes: BLOCK_BYTES,

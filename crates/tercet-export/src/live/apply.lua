@@ -60,6 +60,15 @@ function operations.remove_member(key, member)
   if name then redis.call(name, key, member) end
 end
 
+-- Redis 8 deletes a document whose root loses its last item.
+operations['JSON.DEL'] = function(key, path)
+  local root_type = redis.call('JSON.TYPE', key, '.')
+  redis.call('JSON.DEL', key, path)
+  if redis.call('EXISTS', key) == 0 then
+    redis.call('JSON.SET', key, '$', (root_type.ok or root_type) == 'array' and '[]' or '{}')
+  end
+end
+
 function operations.pad(key, length)
   if redis.call('STRLEN', key) < tonumber(length) then redis.call('SETRANGE', key, length - 1, '\0') end
 end

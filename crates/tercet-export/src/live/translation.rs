@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail};
 use tercet_archive::{apply_effect, visit_keys};
 use tercet_data::End;
 use tercet_data::effect::{Change, Effect, EffectClass, Opcode, decode_effects};
+use tercet_data::json::{Delta, Operation, Step};
 use tercet_data::stream::{Stream, StreamDelta, StreamId};
 use tercet_loader::{Pipeline, format_stream_id, is_marker};
 use tercet_rdb::Dialect;
@@ -181,8 +182,28 @@ fn add_change<'a>(
             }
         }
         Change::UpdateStream(delta) => return add_stream_delta(commands, key, delta),
+        Change::UpdateJson(delta) if !has_portable_commands(&delta) => {
+            return Ok(Requirement::Replacement);
+        }
+        Change::UpdateJson(delta) => {
+            delta.visit_commands(key, |arguments| commands.add_command(arguments))
+        }
     }
     Ok(Requirement::Exists)
+}
+
+/// RedisJSON and Valkey JSON disagree about escapes in a path.
+fn has_portable_commands(delta: &Delta) -> bool {
+    let is_plain = |name: &[u8]| {
+        !name.is_empty() && name.iter().all(|byte| *byte >= b' ' && !b"\"'\\".contains(byte))
+    };
+    let has_plain_operands = match delta.operation {
+        Operation::AddMember { name, .. } | Operation::RemoveMember { name } => is_plain(name),
+        Operation::Splice { elements, .. } => elements.len() <= MAX_ELEMENTS_PER_COMMAND,
+        Operation::Replace(_) | Operation::AppendString(_) => true,
+    };
+    let is_plain_step = |step| if let Step::Name(name) = step { is_plain(name) } else { true };
+    has_plain_operands && delta.location.iter_steps().all(is_plain_step)
 }
 
 fn add_stream_delta(

@@ -43,6 +43,15 @@ const COMMANDS: &[&str] = &[
     "COPY board board-copy",
     "COPY short short-copy",
     "COPY stream stream-copy",
+    r#"JSON.SET doc $ {"a":[null,false,true,23,24,-1,-257,18446744073709551615,-0.25,1e30,"é"],"o":{}}"#,
+    "JSON.NUMINCRBY doc $.a[3] 300",
+    "JSON.SET doc $.o.name [1]",
+    "JSON.DEL doc $.o.name",
+    "JSON.ARRINSERT doc $.a 1 5 {}",
+    "JSON.ARRPOP doc $.a 0",
+    r#"JSON.STRAPPEND doc $.a[-1] "tail""#,
+    "PEXPIREAT doc 8000",
+    "COPY doc doc-copy",
 ];
 
 fn execute_command(table: &mut SlotTable, command: &str) -> Vec<u8> {

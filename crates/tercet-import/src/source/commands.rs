@@ -5,6 +5,7 @@ use tercet_commands::resolve_command;
 use tercet_migration::topology::RESHARDING_ERROR;
 use tercet_resp::encode_request;
 
+use super::json::find_persisted_keys;
 use super::rewrite::rewrite_command;
 
 #[derive(Debug, PartialEq)]
@@ -66,6 +67,11 @@ pub fn translate_command(
         _ => CommandKind::Write,
     };
     let key = spec.get_keys(arguments).next().context("Tercet does not support it")?;
+    for key in find_persisted_keys(spec.name, arguments, source) {
+        rewritten.clear();
+        encode_request(&mut rewritten, &[b"PERSIST", key]);
+        emit(key, &rewritten)?;
+    }
     if spec.get_slot(arguments).is_ok() {
         emit(key, rewrite_command(spec.name, arguments, source).as_deref().unwrap_or(request))?;
         return Ok(kind);
@@ -74,6 +80,7 @@ pub fn translate_command(
     let (name, arguments_per_key, (groups, options)) = match spec.name {
         "del" | "unlink" => (arguments[0], 1, (&arguments[1..], &[][..])),
         "mset" | "msetnx" => (&b"SET"[..], 2, (&arguments[1..], &[][..])),
+        "json.mset" => (&b"JSON.SET"[..], 3, (&arguments[1..], &[][..])),
         "msetex" => (&b"SET"[..], 2, arguments[2..].split_at(2 * spec.get_keys(arguments).count())),
         "pfcount" => return Ok(kind),
         _ => return Ok(CommandKind::CrossSlot),
@@ -138,7 +145,9 @@ mod tests {
         let arguments: Vec<_> = command.split(' ').map(str::as_bytes).collect();
         let (mut request, mut writes) = (Vec::new(), Vec::new());
         encode_request(&mut request, &arguments);
-        let source = SourceState { now_ms: 5000, is_redis_6: true, ..SourceState::default() };
+        let is_valkey = command.starts_with("JSON.");
+        let source =
+            SourceState { now_ms: 5000, is_redis_6: true, is_valkey, is_standalone: false };
         translate_command(&arguments, &request, source, |key, request| {
             let text = RequestParser::default().parse(request)?.unwrap().arguments.join(&b' ');
             writes.push(format!("{}: {}", key.escape_ascii(), text.escape_ascii()));
@@ -164,6 +173,7 @@ mod tests {
             ("BITROAROP NOT a a", "a: BITOP NOT a a"),
             ("BLESS SET a NO-EVICT", ""),
             ("MSETNX a 1 b 2", "a: SET a 1, b: SET b 2"),
+            ("JSON.MSET a $ 1 b .c 2", "a: PERSIST a, a: JSON.SET a $ 1, b: JSON.SET b .c 2"),
             ("DEL a b", "a: DEL a, b: DEL b"),
             ("XGROUP CREATE s g 0", "s: XGROUP CREATE s g 0"),
             ("XCLAIM s g c 0 1-1 FORCE", "s: XCLAIM s g c 0 1-1 FORCE KEEPDELETED"),
@@ -187,7 +197,7 @@ mod tests {
 
     #[test]
     fn refuses_writes_that_it_cannot_apply() {
-        for command in ["JSON.SET a $ 1", "SWAPDB 0 1", "EVAL return 1 a", "EVALSHA 0 1 a"] {
+        for command in ["BF.ADD a 1", "SWAPDB 0 1", "EVAL return 1 a", "EVALSHA 0 1 a"] {
             assert!(translate_text(command).is_err(), "{command}");
         }
     }

@@ -3,5 +3,6 @@
 pub mod commands;
 mod cross_slot;
 pub mod follower;
+pub mod json;
 mod rewrite;
 pub mod snapshot;

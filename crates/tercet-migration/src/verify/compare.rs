@@ -40,7 +40,7 @@ impl Comparison {
                 fields.sort_unstable_by(|left, right| left.name.cmp(&right.name));
                 fields.first()?;
             }
-            RdbValue::String(_) | RdbValue::List(_) | RdbValue::Stream(_) => {}
+            RdbValue::String(_) | RdbValue::List(_) | RdbValue::Stream(_) | RdbValue::Json(_) => {}
         }
         (!self.is_expired(deadline_ms)).then_some((value, deadline_ms))
     }
@@ -66,7 +66,7 @@ impl Comparison {
     }
 
     fn are_values_equal(&self, peer: &RdbValue, tercet: &RdbValue) -> bool {
-        use RdbValue::{Hash, List, Set, SortedSet, Stream, String};
+        use RdbValue::{Hash, Json, List, Set, SortedSet, Stream, String};
         let are_fields_equal = |peer: &HashField, tercet: &HashField| {
             let [peer_ms, tercet_ms] = [peer, tercet]
                 .map(|field| field.deadline_ms.min(Some(MAX_REDIS_FIELD_DEADLINE_MS)));
@@ -79,6 +79,7 @@ impl Comparison {
             (SortedSet(peer), SortedSet(tercet)) => peer == tercet,
             (Hash(peer), Hash(tercet)) => are_all_equal(peer, tercet, are_fields_equal),
             (Stream(peer), Stream(tercet)) => are_streams_equal(peer, tercet),
+            (Json(peer), Json(tercet)) => peer.as_value() == tercet.as_value(),
             _ => false,
         }
     }

@@ -78,6 +78,7 @@ fn format_value(value: &RdbValue) -> String {
                     + &format_deadline(field.deadline_ms)
             })
             .collect(),
+        RdbValue::Json(document) => panic!("the fixtures have no document: {document:?}"),
         RdbValue::Stream(stream) => {
             let fields = stream.iter_from(StreamId::MIN).flat_map(|entry| {
                 let StreamId { milliseconds, sequence } = entry.id;
@@ -293,4 +294,23 @@ fn limits_the_expansion_of_shared_field_names() {
     let payload = RdbValue::from(ValueView::Stream(&stream)).encode_payload(Dialect::Redis);
     assert!(decode_payload_within(&payload, 1 << 20).is_ok());
     assert!(matches!(decode_payload_within(&payload, 50_000), Err(RdbError::TooLarge)));
+}
+
+#[test]
+fn document_has_the_encoding_of_valkey_json() {
+    // The reply of the module to DUMP, whose text is compressed.
+    let payload = b"\x07\x81\x45\xe2\x52\x38\xdf\x91\x2c\x03\x05\xc3\x40\x63\x40\xab\x1f{\"id\":18446744073709551615,\"name\
+        \x0d\":\"\xc3\xa9\\n\",\"pric \x0e\x1f1.10,\"items\":[1,-2,null,true,{}] (\0a Q\x02\"ab\xe0E\x01\x01\"}\0\
+        P\0uU\x08\x3e\x0d\x90\x57\x82";
+    let expected = format!(
+        r#"{{"id":18446744073709551615,"name":"é\n","price":1.1,"items":[1,-2,null,true,{{}}],"pad":"{}"}}"#,
+        "ab".repeat(40)
+    );
+    let value = decode_payload(payload).unwrap();
+    assert!(
+        matches!(&value, RdbValue::Json(document) if document.as_value().to_string() == expected)
+    );
+    let length = [0x40, expected.len() as u8];
+    let encoded = [&payload[..11], &length, expected.as_bytes(), b"\0\x0b\0"].concat();
+    assert!(value.encode_payload(Dialect::Redis).starts_with(&encoded));
 }

@@ -14,6 +14,7 @@ mod forwarding_history;
 mod half_close;
 mod internal_failures;
 mod introspection;
+mod json;
 mod key_statistics;
 mod keyspace;
 mod large_keys;

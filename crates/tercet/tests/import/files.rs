@@ -60,8 +60,22 @@ fn errors_name_the_key_or_offset() {
     let cluster = Cluster::start();
     let path = cluster.directory().join("input.rdb").display().to_string();
     let end = b"\xff\0\0\0\0\0\0\0\0";
-    let cases: [(&[u8], &[u8], &str); 6] = [
-        (b"\x07\x04json", end, "key \"json\" at offset 9: RDB type 7 is not supported"),
+    let cases: [(&[u8], &[u8], &str); 8] = [
+        (
+            b"\x07\x01k\x81\x30\x16\xe5\xa2\x89\xbe\xf8\x04",
+            end,
+            "key \"k\" at offset 9: the module type MBbloom-- is not supported",
+        ),
+        (
+            b"\x07\x01k\x81\x45\xe2\x52\x38\xdf\x91\x2c\x05",
+            end,
+            "ReJSON-RL is not supported in encoding version 5",
+        ),
+        (
+            b"\x07\x01k\x81\x45\xe2\x52\x38\xdf\x91\x2c\x03\x05\x01{\0",
+            end,
+            "key \"k\" at offset 9: invalid JSON",
+        ),
         (b"\xfe\x03\0\x01k\x01v", end, "key \"k\" at offset 9: it is in database 3"),
         (b"\0\x01k\x09v", b"", "key \"k\" at offset 9: RDB data is truncated"),
         (b"\0\x01k\x01v", b"\xff12345678", "at offset 23: RDB checksum"),

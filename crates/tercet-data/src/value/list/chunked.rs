@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use super::packed::{self, PackedList};
 use super::{End, remove_packed_matches};
-use crate::memory::relocate_buffer;
 use crate::value::MAX_PACKED_BYTES;
 use crate::value::size::MaxBlockSize;
+use tercet_buffer::relocate_buffer;
 
 struct Chunk {
     /// The index of the chunk's first element, plus an offset common to all chunks. An operation

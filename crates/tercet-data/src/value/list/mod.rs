@@ -12,7 +12,7 @@ pub use view::ListView;
 
 use super::LargeValue;
 use crate::entry::{Entry, Payload};
-use crate::memory::Buffer;
+use tercet_buffer::Buffer;
 
 /// One end of a list. `Front` is Redis's left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -4,8 +4,8 @@
 
 use std::ops::Range;
 
-use crate::memory::Buffer;
 use crate::value::{MAX_PACKED_BYTES, MAX_PACKED_COUNT};
+use tercet_buffer::Buffer;
 
 const OFFSET_BYTES: usize = size_of::<u16>();
 

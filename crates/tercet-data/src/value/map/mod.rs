@@ -10,8 +10,8 @@ pub use view::{HashView, SetView};
 
 use super::{LargeValue, ValueType};
 use crate::entry::Entry;
-use crate::memory::Buffer;
 use crate::thin_bytes::ThinBytes;
+use tercet_buffer::Buffer;
 
 /// Converts the value to the large encoding if it is packed.
 pub(crate) fn convert_to_large(entry: &mut Entry, key_hash: u64) -> &mut LargeMap {

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use crate::memory::Buffer;
 use crate::value::{MAX_PACKED_BYTES, MAX_PACKED_COUNT, string};
 use crate::varint;
+use tercet_buffer::Buffer;
 
 /// Iterates over the fields and values of a packed map.
 #[derive(Clone)]

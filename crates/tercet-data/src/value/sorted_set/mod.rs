@@ -17,7 +17,7 @@ pub use view::SortedSetView;
 
 use super::{LargeValue, MAX_PACKED_BYTES, MAX_PACKED_COUNT};
 use crate::entry::Entry;
-use crate::memory::Buffer;
+use tercet_buffer::Buffer;
 
 /// A member and its score, which is never NaN.
 type Element<'a> = (&'a [u8], f64);

@@ -11,9 +11,9 @@ use std::ops::Range;
 use tercet_prefetch::prefetch_value;
 
 use super::{Element, compare_elements};
-use crate::memory::Buffer;
 use crate::thin_bytes::ThinBytes;
 use crate::value::MAX_PACKED_COUNT;
+use tercet_buffer::Buffer;
 
 const END_BYTES: usize = size_of::<u32>();
 const SCORE_BYTES: usize = size_of::<f64>();

@@ -3,17 +3,17 @@
 use std::ops::Range;
 
 /// jemalloc gives a larger block pages of its own.
-pub(crate) const MAX_SHARED_PAGE_BYTES: usize = 14 << 10;
+pub const MAX_SHARED_PAGE_BYTES: usize = 14 << 10;
 
 /// Rounds `size` up to a jemalloc size class. There are four classes per doubling.
 #[inline]
-pub(crate) const fn round_to_size_class(size: usize) -> usize {
+pub const fn round_to_size_class(size: usize) -> usize {
     let step_mask = if size <= 128 { 15 } else { size.next_power_of_two() / 8 - 1 };
     (size + step_mask) & !step_mask
 }
 
 /// Reallocates `buffer` with the same capacity, if it shares its pages.
-pub(crate) fn relocate_buffer(buffer: &mut Vec<u8>) {
+pub fn relocate_buffer(buffer: &mut Vec<u8>) {
     if buffer.capacity() <= MAX_SHARED_PAGE_BYTES {
         let old = std::mem::replace(buffer, Vec::with_capacity(buffer.capacity()));
         buffer.extend_from_slice(&old);
@@ -21,7 +21,7 @@ pub(crate) fn relocate_buffer(buffer: &mut Vec<u8>) {
 }
 
 /// Storage for a packed encoding: an entry's inline payload, or a node of a large collection.
-pub(crate) trait Buffer {
+pub trait Buffer {
     fn bytes(&self) -> &[u8];
 
     fn bytes_mut(&mut self) -> &mut [u8];

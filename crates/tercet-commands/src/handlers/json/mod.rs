@@ -1,0 +1,92 @@
+//! The JSON commands. Where RedisJSON and Valkey JSON reply differently, they reply as RedisJSON.
+//!
+//! A write first derives all of its deltas from the unchanged document, so one that fails has changed
+//! nothing.
+
+pub(crate) mod cost;
+pub(crate) mod read;
+pub(crate) mod replace;
+pub(crate) mod update;
+
+use tercet_data::AccessError;
+use tercet_data::json::{Budget, DeltaList, Draft, JsonError, Value};
+use tercet_resp::ReplyWriter;
+
+use crate::error::{MAX_QUOTED_BYTES, truncate_text};
+use crate::{CommandError, CommandResult, Context, EventClasses};
+
+const ROOT_PATH: &[u8] = b".";
+const MISSING_KEY_MESSAGE: &str = "could not perform this operation on a key that doesn't exist";
+
+impl From<JsonError> for CommandError {
+    fn from(error: JsonError) -> Self {
+        match error {
+            JsonError::TooLarge | JsonError::TooCostly(_) => {
+                Self::Internal(error.to_string().into())
+            }
+            _ => error.to_string().into(),
+        }
+    }
+}
+
+/// The path in argument `index`, or the root.
+fn get_path_argument<'a>(arguments: &[&'a [u8]], index: usize) -> &'a [u8] {
+    arguments.get(index).copied().unwrap_or(ROOT_PATH)
+}
+
+/// For the commands whose last arguments are optional.
+fn check_argument_count(arguments: &[&[u8]], max_count: usize) -> CommandResult {
+    if arguments.len() > max_count { Err(CommandError::Syntax) } else { Ok(()) }
+}
+
+fn make_path_error(path: &[u8], suffix: &str) -> CommandError {
+    format!("Path '{}' does not exist{suffix}", truncate_text(path, MAX_QUOTED_BYTES)).into()
+}
+
+fn create_budget(root: Value, arguments: &[&[u8]]) -> Budget {
+    Budget::new(root.packed_length() + arguments.iter().map(|bytes| bytes.len()).sum::<usize>())
+}
+
+/// Calls `read` with the document `key` and the reply.
+fn read_document<R>(
+    context: &mut Context,
+    key: &[u8],
+    read: impl FnOnce(&mut Draft, &mut ReplyWriter) -> CommandResult<R>,
+) -> CommandResult<R> {
+    match context.transaction.read_json(key, |draft| read(draft, &mut context.reply)) {
+        Err(AccessError::WrongType) => {
+            Err(CommandError::Coded("WRONGTYPE Existing key has wrong Redis type".into()))
+        }
+        result => result?,
+    }
+}
+
+/// RedisJSON's events are in the module class, and Valkey JSON's in the generic class.
+fn emit_event(context: &mut Context, name: &'static str, key: &[u8]) {
+    context.emit_event(EventClasses::GENERIC | EventClasses::MODULE, name, key);
+}
+
+fn apply_deltas(
+    context: &mut Context,
+    key: &[u8],
+    deltas: &DeltaList,
+    event: &'static str,
+) -> CommandResult {
+    if !deltas.is_empty() {
+        context.transaction.update_json(key, deltas)?;
+        emit_event(context, event, key);
+    }
+    Ok(())
+}
+
+/// Writes a number as RESP, and any other value as null.
+fn write_number(reply: &mut ReplyWriter, value: Value) {
+    match value {
+        Value::Integer(number) => match i64::try_from(number) {
+            Ok(number) => reply.write_integer(number),
+            Err(_) => reply.write_big_number(number.to_string().as_bytes()),
+        },
+        Value::Float(number) => reply.write_double(number),
+        _ => reply.write_null(),
+    }
+}

@@ -1,0 +1,219 @@
+//! The logged changes of a document. Logs and backups contain them, so their meaning never changes.
+//!
+//! ```text
+//! operation: u8 | location: packed array of strings and integers | operands: packed values
+//! ```
+
+use smallvec::SmallVec;
+
+use crate::packed::{self, Kind};
+use crate::{Collection, JsonError, Location, MAX_DEPTH, MAX_DOCUMENT_BYTES, Result, Step, Value};
+
+const REPLACE: u8 = 1;
+const ADD_MEMBER: u8 = 2;
+const REMOVE_MEMBER: u8 = 3;
+const SPLICE: u8 = 4;
+const APPEND_STRING: u8 = 5;
+
+/// Bounds the log record of one command, which repeats a location for each match.
+const MAX_LIST_BYTES: usize = 2 * MAX_DOCUMENT_BYTES;
+
+/// A change of the value at a location. The operands are encoded in the order of the fields.
+#[derive(Clone, Copy, Debug)]
+pub enum Operation<'a> {
+    Replace(Value<'a>),
+    /// Appends to an object that has no member `name`.
+    AddMember {
+        name: &'a [u8],
+        value: Value<'a>,
+    },
+    /// The object has a member `name`.
+    RemoveMember {
+        name: &'a [u8],
+    },
+    /// Replaces `removed_count` of an array's elements, from `index` on.
+    Splice {
+        index: usize,
+        removed_count: usize,
+        elements: Collection<'a>,
+    },
+    AppendString(&'a [u8]),
+}
+
+impl Operation<'_> {
+    /// A splice that inserts nothing.
+    pub fn remove_elements(index: usize, removed_count: usize) -> Self {
+        Self::Splice { index, removed_count, elements: Collection::EMPTY_ARRAY }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Delta<'a> {
+    pub location: Location<'a>,
+    pub operation: Operation<'a>,
+    /// The bytes that the operation inserts.
+    pub(crate) payload: &'a [u8],
+}
+
+impl<'a> Delta<'a> {
+    /// Returns `None` if `bytes` is malformed, or would nest a document too deeply.
+    pub fn decode(bytes: &'a [u8]) -> Option<Self> {
+        let (&code, mut input) = bytes.split_first()?;
+        let (header, location) = packed::read_valid_value(&mut input, 1)?;
+        let (mut steps, mut max_depth) = (location, MAX_DEPTH);
+        while !steps.is_empty() {
+            let kind = packed::read_value(&mut steps).0.kind;
+            matches!(kind, Kind::String | Kind::Unsigned).then_some(())?;
+            max_depth = max_depth.checked_sub(1)?;
+        }
+        let operands = input;
+        let mut read_operand = |expected_kind: Option<Kind>, max_depth| {
+            packed::read_valid_value(&mut input, max_depth)
+                .filter(|(header, _)| expected_kind.is_none_or(|kind| kind == header.kind))
+        };
+        let (operation, payload) = match code {
+            REPLACE => {
+                (Operation::Replace(Value::from_parts(read_operand(None, max_depth)?)), operands)
+            }
+            ADD_MEMBER => {
+                let name = read_operand(Some(Kind::String), 0)?.1;
+                let value = Value::from_parts(read_operand(None, max_depth.checked_sub(1)?)?);
+                (Operation::AddMember { name, value }, operands)
+            }
+            REMOVE_MEMBER => {
+                (Operation::RemoveMember { name: read_operand(Some(Kind::String), 0)?.1 }, &[][..])
+            }
+            SPLICE => {
+                let index = read_operand(Some(Kind::Unsigned), 0)?.0.argument as usize;
+                let removed_count = read_operand(Some(Kind::Unsigned), 0)?.0.argument as usize;
+                let array = read_operand(Some(Kind::Array), max_depth)?;
+                let elements = Value::from_parts(array).as_collection()?;
+                (Operation::Splice { index, removed_count, elements }, array.1)
+            }
+            APPEND_STRING => {
+                let text = read_operand(Some(Kind::String), 0)?.1;
+                (Operation::AppendString(text), text)
+            }
+            _ => return None,
+        };
+        (header.kind == Kind::Array && input.is_empty()).then_some(Self {
+            location: Location(location),
+            operation,
+            payload,
+        })
+    }
+
+    /// The packed document, if the `encoded` delta replaces a whole one.
+    pub fn get_new_root(encoded: &[u8]) -> Option<&[u8]> {
+        const EMPTY_ARRAY: u8 = (Kind::Array as u8) << 5;
+        encoded.strip_prefix(&[REPLACE, EMPTY_ARRAY])
+    }
+
+    /// Calls `visit` with the arguments of each command that makes this change to `key`.
+    pub fn visit_commands(&self, key: &[u8], mut visit: impl FnMut(&[&[u8]])) {
+        let mut visit_command = |name: &str, suffix: &str, operands: &[String]| {
+            let path = format!("{}{suffix}", self.location);
+            let prefix = [name.as_bytes(), key, path.as_bytes()].into_iter();
+            visit(&Vec::from_iter(prefix.chain(operands.iter().map(String::as_bytes))));
+        };
+        match self.operation {
+            Operation::Replace(value) => visit_command("JSON.SET", "", &[value.to_string()]),
+            Operation::AddMember { name, value } => {
+                visit_command("JSON.SET", &Step::Name(name).to_string(), &[value.to_string()])
+            }
+            Operation::RemoveMember { name } => {
+                visit_command("JSON.DEL", &Step::Name(name).to_string(), &[])
+            }
+            Operation::Splice { index, removed_count, elements } => {
+                if removed_count > 0 {
+                    visit_command("JSON.DEL", &format!("[{index}:{}]", index + removed_count), &[]);
+                }
+                if !elements.is_empty() {
+                    let texts = elements.iter().map(|element| element.value.to_string());
+                    let operands = Vec::from_iter([index.to_string()].into_iter().chain(texts));
+                    visit_command("JSON.ARRINSERT", "", &operands);
+                }
+            }
+            Operation::AppendString(text) => {
+                visit_command("JSON.STRAPPEND", "", &[Value::String(text).to_string()])
+            }
+        }
+    }
+}
+
+/// The deltas of one command, collected and checked against the limits before any is applied.
+pub struct DeltaList {
+    bytes: Vec<u8>,
+    end_offsets: SmallVec<[usize; 2]>,
+    /// The document's packed length after the deltas, ignoring changes of headers' lengths.
+    document_length: usize,
+}
+
+impl DeltaList {
+    /// `root` is `None` for an absent key.
+    pub fn new(root: Option<Value>) -> Self {
+        let document_length = root.map_or(0, Value::packed_length);
+        Self { bytes: Vec::new(), end_offsets: SmallVec::new(), document_length }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.end_offsets.is_empty()
+    }
+
+    /// The encoding of each delta.
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        let start_offsets = [&0].into_iter().chain(&self.end_offsets);
+        start_offsets.zip(&self.end_offsets).map(|(&start, &end)| &self.bytes[start..end])
+    }
+
+    pub fn replace_value(&mut self, location: Location, old: Value, new: Value) -> Result<()> {
+        self.document_length = self.document_length.saturating_sub(old.packed_length());
+        self.push(location, Operation::Replace(new))
+    }
+
+    /// Counts a replacement as pure growth, unlike [`Self::replace_value`]. After an error the list
+    /// must be discarded.
+    pub fn push(&mut self, location: Location, operation: Operation) -> Result<()> {
+        let output = &mut self.bytes;
+        let (code, inserted, depth) = match operation {
+            Operation::Replace(value) => (REPLACE, Some(value), 0),
+            Operation::AddMember { value, .. } => (ADD_MEMBER, Some(value), 1),
+            Operation::RemoveMember { .. } => (REMOVE_MEMBER, None, 0),
+            Operation::Splice { elements, .. } => (SPLICE, Some(Value::Array(elements)), 0),
+            Operation::AppendString(text) => (APPEND_STRING, Some(Value::String(text)), 0),
+        };
+        if let Some(value) = inserted {
+            if location.iter_steps().count() + depth + value.measure_depth() > MAX_DEPTH {
+                return Err(JsonError::TooDeep);
+            }
+            let growth = match operation {
+                Operation::AddMember { name, .. } => name.len() + value.packed_length(),
+                Operation::Splice { elements, .. } => elements.content_length(),
+                _ => value.packed_length(),
+            };
+            self.document_length += growth;
+            if growth > 0 && self.document_length > MAX_DOCUMENT_BYTES {
+                return Err(JsonError::TooLarge);
+            }
+        }
+        output.reserve(64);
+        output.push(code);
+        packed::append_contents(output, Kind::Array, location.0);
+        match operation {
+            Operation::AddMember { name, .. } | Operation::RemoveMember { name } => {
+                packed::append_contents(output, Kind::String, name)
+            }
+            Operation::Splice { index, removed_count, .. } => {
+                packed::append_count(output, index);
+                packed::append_count(output, removed_count);
+            }
+            Operation::Replace(_) | Operation::AppendString(_) => {}
+        }
+        inserted.inspect(|value| value.append_packed(output));
+        if output.len() > MAX_LIST_BYTES {
+            return Err(JsonError::TooCostly("its changes exceed 128 MiB"));
+        }
+        self.end_offsets.push(output.len());
+        Ok(())
+    }
+}
