@@ -2,11 +2,13 @@
 
 use std::borrow::Cow;
 
+use serde::{Deserialize, Serialize};
+
 /// A refusal promises that neither the request nor a later one of its pipeline was executed on its slot.
 ///
 /// `Display` gives the error for a library that follows the Redis Cluster specification. The reply to
 /// a client is chosen by `tercet-pipeline`, since other libraries would repeat or reorder writes on it.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error("MOVED {slot} {host}:{port}")]
     Moved { slot: u16, host: Box<str>, port: u16 },
@@ -29,6 +31,8 @@ pub enum Refusal {
     /// The client would repeat the request together with a refused one for another slot.
     #[error("TRYAGAIN An earlier command of the pipeline was refused")]
     EarlierRequest,
+    #[error("CLUSTERDOWN This node cannot confirm its users and functions")]
+    Unconfirmed,
     /// A command has found a cause of its own, and has changed nothing.
     #[error("TRYAGAIN {0}")]
     Interrupted(Cow<'static, str>),

@@ -14,6 +14,7 @@ fn golden_compute() {
         .add_message::<(BusMessage, bool, u64)>("bus message with the revision of the users")
         .add_message::<crate::forwarding::Request>("forwarded commands")
         .add_message::<bytes::Bytes>("forwarded replies")
+        .add_message::<tercet_pipeline::Outcome>("outcome of a forwarded request")
         .add_message::<FeedRequest>("slots of a feed")
         .add_message::<ShardMessage>("shard message")
         .add_message::<crate::keyspace_calls::KeyspaceCall>("keyspace call")

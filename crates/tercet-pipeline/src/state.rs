@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, Refusal, ServerCommand};
 use tercet_log::{Slot, Time};
 
@@ -12,7 +13,7 @@ use crate::route::RouteState;
 use crate::{Callers, Host, RefusedRequest, SlotScope};
 
 /// How a request ended, as far as later requests depend on it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// It has a reply after which no client repeats it. A commit may still be pending.
     Completed,

@@ -15,13 +15,14 @@ use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use tercet_commands::{CommandSpec, get_all_commands};
 use tercet_log::Time;
-use tercet_pipeline::{ClientIdentity, ClientProfile, ReportedSlots};
+use tercet_pipeline::{ClientIdentity, ClientProfile, Outcome, ReportedSlots};
 use tercet_resp::{Protocol, ReplyWriter};
 
 pub(crate) use self::description::describe_client;
 pub(crate) use self::self_redirects::{RedirectedRead, SelfRedirects};
 use crate::client_memory::{ClientMemory, UNCHARGED_BYTES};
 use crate::config::ComputeConfig;
+use crate::forwarding::OutcomeFormat;
 use crate::replica_endpoint::EndpointRole;
 use crate::replication::read_time;
 use crate::statistics::{Counter, RequestPhase};
@@ -137,6 +138,8 @@ pub(crate) struct Client {
     pub subscription_bytes: AtomicUsize,
     /// Until then, one read may be redirected to this node itself. `Time(0)` if none may.
     pub redirect_deadline: AtomicCell<Time>,
+    /// Set for a tunnel.
+    pub outcome_format: AtomicCell<Option<OutcomeFormat>>,
     /// The reports that wait for the end of a pipeline.
     move_reports: Mutex<VecDeque<Arc<MoveReport>>>,
     has_move_reports: AtomicBool,
@@ -156,6 +159,16 @@ pub(crate) struct Client {
 }
 
 impl Client {
+    /// Call for the last reply of `replies`, which starts at `offset`. A tunnel's sender needs `outcome`.
+    #[inline]
+    pub fn add_outcome(&self, outcome: &Outcome, replies: &mut Vec<u8>, offset: usize) {
+        if replies.get(offset) == Some(&b'-')
+            && let Some(format) = self.outcome_format.load()
+        {
+            format.encode_outcome(outcome, replies, offset);
+        }
+    }
+
     /// Queues the message that `write` encodes. A client that lags past the limit is killed.
     pub fn push_message(&self, write: impl FnOnce(&mut ReplyWriter)) {
         let mailbox = &mut *self.mailbox.lock();
@@ -366,6 +379,7 @@ impl Clients {
             subscriptions: Mutex::default(),
             subscription_bytes: AtomicUsize::new(0),
             redirect_deadline: AtomicCell::new(Time(0)),
+            outcome_format: AtomicCell::new(None),
             move_reports: Mutex::default(),
             has_move_reports: AtomicBool::new(false),
             mailbox: Mutex::default(),

@@ -121,7 +121,7 @@ impl SessionState {
         // As without a wait, CLIENT LIST counts the running request in `qbuf`.
         self.client.activity.input_bytes.set(input_bytes);
         self.refresh_metadata();
-        self.finish_wait(WaitReason::Metadata).map_err(|_| make_unconfirmed_error("ERR"))
+        self.finish_wait(WaitReason::Metadata).map_err(|_| make_unconfirmed_error())
     }
 
     async fn confirm_metadata(&self) -> bool {
@@ -134,14 +134,13 @@ impl SessionState {
     async fn require_confirmation(&mut self, retry: Retry) -> CommandResult {
         while !self.confirm_metadata().await {
             if self.client.is_close_requested() {
-                return Err(make_unconfirmed_error("ERR"));
+                return Err(make_unconfirmed_error());
             }
             if self.node.is_confirmation_overdue() {
                 let error =
-                    self.find_retryable_error(retry).await.ok_or(make_unconfirmed_error("ERR"))?;
+                    self.find_retryable_error(retry).await.ok_or_else(make_unconfirmed_error)?;
                 // If the command may write, this refuses the rest of its pipeline.
-                let refusal = Refusal::Interrupted(error.to_string().into()).into();
-                self.refuse_scope(self.operation_scope, &refusal);
+                self.refuse_scope(self.operation_scope, &Refusal::Unconfirmed.into());
                 return Err(error);
             }
             tokio::time::sleep(RETRY_INTERVAL).await;
@@ -154,7 +153,7 @@ impl SessionState {
     async fn find_retryable_error(&self, retry: Retry) -> Option<CommandError> {
         let (idle_time, needs_redirect) = match self.client.get_profile().unconfirmed_error {
             UnconfirmedError::Never => return None,
-            UnconfirmedError::ClusterDown => return Some(make_unconfirmed_error("CLUSTERDOWN")),
+            UnconfirmedError::ClusterDown => return Some(Refusal::Unconfirmed.into()),
             UnconfirmedError::ClusterDownIfIdle(idle_time) => (idle_time, false),
             UnconfirmedError::RedirectIfIdle(idle_time) => (idle_time, true),
         };
@@ -168,7 +167,7 @@ impl SessionState {
             return None;
         }
         if !needs_redirect || retry != Retry::OnAnyNode {
-            return Some(make_unconfirmed_error("CLUSTERDOWN"));
+            return Some(Refusal::Unconfirmed.into());
         }
         let ranges = node.controller.get_topology().get_advertised_ranges();
         let (range, _) = ranges.iter().find(|&&(_, id)| id == node.ownership.node_id)?;
@@ -192,6 +191,6 @@ impl SessionState {
     }
 }
 
-fn make_unconfirmed_error(code: &str) -> CommandError {
-    make_coded_error(format!("{code} This node cannot confirm its users and functions"))
+fn make_unconfirmed_error() -> CommandError {
+    "This node cannot confirm its users and functions".into()
 }

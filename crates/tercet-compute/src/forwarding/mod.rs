@@ -10,6 +10,7 @@
 //! `journal/clients-forwarding.md` has the reasons, and the argument for I7 and I8.
 
 mod continuity;
+mod outcomes;
 
 use std::collections::VecDeque;
 use std::io;
@@ -29,6 +30,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 pub(crate) use self::continuity::Continuity;
+pub(crate) use self::outcomes::{OutcomeFormat, TYPED_OUTCOME_VERSION};
 
 /// Limits the idle tunnels, and those in use for each hop. Together they take half of the file
 /// descriptors that clients cannot.
@@ -52,6 +54,14 @@ pub(crate) struct Request {
     pub user_creation_id: u64,
     /// For how long after a slot's recovery the client's writes are refused.
     pub retry_window_ms: u32,
+    /// Needs [`TYPED_OUTCOME_VERSION`].
+    pub has_typed_outcomes: bool,
+}
+
+impl Request {
+    pub fn get_outcome_format(&self) -> OutcomeFormat {
+        if self.has_typed_outcomes { OutcomeFormat::Typed } else { OutcomeFormat::Text }
+    }
 }
 
 pub(crate) struct Tunnel {

@@ -53,6 +53,11 @@ impl Recoveries {
     }
 
     #[inline]
+    pub fn get_takeover_time(&self, slot: Slot) -> Option<Time> {
+        Some(self.get_times(slot).takeover_time.load()).filter(|&time| time != NEVER)
+    }
+
+    #[inline]
     pub fn follows_silence(&self, slot: Slot) -> bool {
         self.get_times(slot).follows_silence.load()
     }

@@ -200,6 +200,7 @@ mod tests {
                 commands,
                 user_creation_id,
                 retry_window_ms: 0,
+                has_typed_outcomes: true,
             };
             sender.send(&request).await.unwrap();
             for stall in [20 * PARK_TIMEOUT, PARK_TIMEOUT] {

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tercet_commands::{CommandResult, CommandSpec, Handler, ServerCommand};
 use tercet_log::{Slot, Time};
-use tercet_pipeline::{PARK_TIMEOUT, WaitReason};
+use tercet_pipeline::{Outcome, PARK_TIMEOUT, WaitReason};
 use tercet_resp::{Protocol, RequestParser};
 
 use super::parking::{abandon_requests, make_disconnection_error};
@@ -191,7 +191,9 @@ impl Session {
             (RequestParser::default(), self.replies.get_writer(Protocol::Resp2));
         while let Ok(Some(request)) = parser.parse(&self.input[self.input_offset..]) {
             self.input_offset += request.length;
-            make_disconnection_error().write_to(&mut writer);
+            let (offset, error) = (writer.get_offset(), make_disconnection_error());
+            error.write_to(&mut writer);
+            self.client.add_outcome(&Outcome::from_error(&error), writer.buffer, offset);
         }
         !self.replies.is_empty()
     }

@@ -10,21 +10,20 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use futures_util::future::join_all;
 use tercet_cluster::{ComputeNode, Topology};
-use tercet_commands::Refusal;
-use tercet_log::{NodeId, Slot};
+use tercet_commands::{CommandError, Refusal};
+use tercet_log::{NodeId, Slot, Time};
 use tercet_net::{Connection, Receiver};
-use tercet_pipeline::{Outcome, PARK_TIMEOUT, RETRY_INTERVAL};
+use tercet_pipeline::{Outcome, PARK_TIMEOUT, RETRY_INTERVAL, TIMEOUT_CHECK_INTERVAL};
 use tercet_resp::{Protocol, ReplyScanner, ReplyWriter};
 use tokio::time::{sleep, timeout};
 
 use super::SessionState;
 use super::operation::{Completion, Operation};
 use super::parking::expects_redirects;
-use crate::config::split_address;
-use crate::forwarding::{Request, SILENCE_TIMEOUT, Tunnel};
+use crate::forwarding::{OutcomeFormat, Request, SILENCE_TIMEOUT, TYPED_OUTCOME_VERSION, Tunnel};
 use crate::replication::{read_clocks, read_time};
 
 /// Replies of this size are sent before more are received.
@@ -50,6 +49,20 @@ pub(super) struct ForwardedPipeline {
 struct Input<'a> {
     receiver: &'a mut Receiver,
     buffer: BytesMut,
+    format: OutcomeFormat,
+}
+
+enum OwnerReply {
+    Received(Outcome, BytesMut),
+    /// The command has changed nothing, and never will.
+    NotExecuted,
+    /// The owner has failed and is fenced, and may have committed a write for the slot.
+    Lost,
+}
+
+fn has_failed(topology: &Topology, id: NodeId, peer: &ComputeNode) -> bool {
+    let current = topology.compute_nodes.get(&id);
+    current.is_none_or(|current| current.is_down || current.incarnation != peer.incarnation)
 }
 
 impl ForwardedPipeline {
@@ -86,10 +99,12 @@ impl ForwardedPipeline {
 
     /// Returns the replies that are not in the client's mailbox.
     async fn execute(self, state: &mut SessionState) -> Vec<u8> {
-        let (node, peers) = (state.node, &self.topology.compute_nodes);
+        let (node, peers, start_time) = (state.node, &self.topology.compute_nodes, read_time());
         node.tunnels.forwarded_command_count.fetch_add(self.commands.len() as u64, Relaxed);
+        let is_typed = node.network.get_cluster_version() >= TYPED_OUTCOME_VERSION;
+        let format = if is_typed { OutcomeFormat::Typed } else { OutcomeFormat::Text };
         let sends = self.encoded_commands.into_iter().map(async |(owner, commands)| {
-            (owner, state.send_commands(owner, &peers[&owner], commands).await)
+            (owner, state.send_commands(owner, &peers[&owner], commands, format).await)
         });
         let mut tunnels = BTreeMap::from_iter(join_all(sends).await);
         let (mut senders, mut inputs) = (Vec::new(), BTreeMap::new());
@@ -98,7 +113,7 @@ impl ForwardedPipeline {
                 Ok(None) => continue,
                 Ok(Some(Tunnel { connection: Connection { sender, receiver }, .. })) => {
                     senders.push(sender);
-                    Ok(Input { receiver, buffer: BytesMut::new() })
+                    Ok(Input { receiver, buffer: BytesMut::new(), format })
                 }
                 Err(error) => Err(error.kind()),
             };
@@ -112,24 +127,34 @@ impl ForwardedPipeline {
             join_all(senders.into_iter().map(|sender| sender.send(&()))).await;
             pending().await
         };
-        let mut replies = Vec::new();
+        let (mut replies, mut has_failed_tunnel) = (Vec::new(), false);
         let merge_replies = async {
-            for command in &self.commands {
+            for (index, command) in self.commands.iter().enumerate() {
                 state.limit_held_replies(&mut replies).await;
-                let Some(input) = inputs.get_mut(&command.owner) else {
-                    let (offset, error) = (replies.len(), state.redirect_slot(command.slot));
-                    error.write_to(&mut ReplyWriter::new(&mut replies, state.protocol));
-                    state.inspect_reply(command, &mut replies, offset);
-                    state.worker.statistics.record_error(&replies[offset..]);
-                    continue;
+                let (id, peer) = (command.owner, &peers[&command.owner]);
+                let reply = match inputs.get_mut(&id) {
+                    None => Ok(OwnerReply::NotExecuted),
+                    Some(Err(kind)) => Err(*kind),
+                    Some(Ok(input)) => {
+                        let receive = state.receive_reply(input, command);
+                        state.await_peer(id, peer, receive).await.map_err(|error| error.kind())
+                    }
                 };
-                let input = input.as_mut().map_err(|kind| *kind)?;
-                let receive = state.receive_replies(input, command, &mut replies);
-                let offset =
-                    state.await_peer(command.owner, &peers[&command.owner], receive).await?;
-                state.redirect_discarded_command(command.slot, &mut replies, offset);
-                state.inspect_reply(command, &mut replies, offset);
-                state.decode_script_error(&mut replies, offset);
+                let reply = match reply {
+                    Ok(reply) => reply,
+                    Err(kind) => {
+                        inputs.insert(id, Err(kind));
+                        has_failed_tunnel = true;
+                        state.await_takeover(id, peer, command.slot, start_time, kind).await?;
+                        // A repeated read could see a later write.
+                        let mut remaining = self.commands[index..].iter();
+                        match remaining.any(|other| other.slot == command.slot && other.is_write) {
+                            true => OwnerReply::Lost,
+                            false => OwnerReply::NotExecuted,
+                        }
+                    }
+                };
+                state.append_reply(command, reply, &mut replies);
             }
             Ok(())
         };
@@ -138,13 +163,13 @@ impl ForwardedPipeline {
             result = report_hangup => result,
             result = merge_replies => result,
         };
-        // The command may execute at any later time. UNKNOWNOUTCOME would promise that the next read
-        // is final, and a later command could overtake it (I8).
+        // Without a takeover, the command may execute at any later time. UNKNOWNOUTCOME would promise
+        // that the next read is final, and a later command could overtake it (I8).
         if let Err(error) = result {
             tracing::debug!(%error, "closing a connection whose forwarded command has no reply");
             state.has_lost_replies = true;
             client.request_close();
-        } else if !client.has_hung_up() {
+        } else if !client.has_hung_up() && !has_failed_tunnel {
             tunnels
                 .into_values()
                 .flatten()
@@ -160,32 +185,6 @@ async fn wait_until(condition: impl Fn() -> bool) {
     poll_fn(|_| if condition() { Poll::Ready(()) } else { Poll::Pending }).await
 }
 
-/// Whether `reply` is an error of [`tercet_commands::CommandError::is_retryable`].
-pub(super) fn is_refusal(reply: &[u8]) -> bool {
-    ["-MOVED ", "-TRYAGAIN ", "-CLUSTERDOWN ", "-BUSY "]
-        .iter()
-        .any(|prefix| reply.starts_with(prefix.as_bytes()))
-}
-
-/// A tunnel carries only the text of a reply to a request for `slot`.
-fn parse_outcome(slot: Slot, reply: &[u8]) -> Outcome {
-    let Some(text) = reply.strip_prefix(b"-").map(String::from_utf8_lossy) else {
-        return Outcome::Completed;
-    };
-    Outcome::Refused(match text.trim_end().split_once(' ') {
-        Some(("UNKNOWNOUTCOME", _)) => return Outcome::Unknown,
-        Some(("MOVED", target)) => {
-            let (host, port) = split_address(target.rsplit(' ').next().unwrap_or_default());
-            Refusal::Moved { slot, host: host.into(), port }
-        }
-        _ if text.trim_end() == Refusal::Disconnected.to_string() => Refusal::Disconnected,
-        Some(("TRYAGAIN", message)) => Refusal::Interrupted(message.to_owned().into()),
-        Some(("CLUSTERDOWN", _)) => Refusal::NoQuorum { slot },
-        Some(("BUSY", message)) => Refusal::Busy(message.to_owned().into()),
-        _ => return Outcome::Completed,
-    })
-}
-
 impl SessionState {
     /// Returns `None` if the commands will not execute.
     async fn send_commands(
@@ -193,6 +192,7 @@ impl SessionState {
         id: NodeId,
         peer: &ComputeNode,
         commands: Vec<u8>,
+        format: OutcomeFormat,
     ) -> io::Result<Option<Tunnel>> {
         let open = self.node.tunnels.open(&self.node.network, peer, self.pipeline.get_hop_count());
         let Ok(mut tunnel) = self.await_peer(id, peer, open).await else { return Ok(None) };
@@ -208,6 +208,7 @@ impl SessionState {
             hop_count: self.pipeline.get_hop_count() + 1,
             commands: commands.into(),
             retry_window_ms: self.get_failover_retry().get_duration().as_millis() as u32,
+            has_typed_outcomes: format == OutcomeFormat::Typed,
         };
         let connection = &mut tunnel.connection;
         let mut may_execute = !tunnel.is_new;
@@ -252,10 +253,7 @@ impl SessionState {
         peer: &ComputeNode,
         transfer: impl Future<Output = io::Result<T>>,
     ) -> io::Result<T> {
-        let has_failed = |topology: &Arc<Topology>| {
-            let current = topology.compute_nodes.get(&id);
-            current.is_none_or(|current| current.is_down || current.incarnation != peer.incarnation)
-        };
+        let has_failed = |topology: &Arc<Topology>| has_failed(topology, id, peer);
         let wait_for_failure = async {
             _ = self.node.controller.watch_topology().wait_for(has_failed).await;
         };
@@ -268,66 +266,115 @@ impl SessionState {
         }
     }
 
-    /// Appends the client's reply for `command` to `replies` and returns its offset, or appends
-    /// nothing.
-    async fn receive_replies(
+    /// Call if the tunnel to `peer` has failed with `kind`. Succeeds once a takeover since `start_time` has
+    /// fenced its writes for `slot`. Closing the connection instead makes many libraries repeat all their
+    /// unanswered requests, also for the slots that have no retry window.
+    async fn await_takeover(
         &self,
-        Input { receiver, buffer: input }: &mut Input<'_>,
+        id: NodeId,
+        peer: &ComputeNode,
+        slot: Slot,
+        start_time: Time,
+        kind: io::ErrorKind,
+    ) -> io::Result<()> {
+        let deadline = read_time() + SILENCE_TIMEOUT;
+        loop {
+            let topology = self.node.controller.get_topology();
+            let is_claimed_by_other = topology.slots.get(slot).is_some_and(|placement| {
+                placement.is_claimed() && placement.assigned_owner.incarnation != peer.incarnation
+            });
+            // After a handoff, `peer` may have passed the request on.
+            let is_takeover =
+                self.node.ownership.recoveries.get_takeover_time(slot) > Some(start_time);
+            if is_claimed_by_other && is_takeover {
+                return Ok(());
+            }
+            let is_up = !has_failed(&topology, id, peer);
+            if (is_up && (is_claimed_by_other || kind == io::ErrorKind::TimedOut))
+                || read_time() > deadline
+                || self.client.is_close_requested()
+                || self.client.has_hung_up()
+            {
+                return Err(kind.into());
+            }
+            sleep(TIMEOUT_CHECK_INTERVAL).await;
+        }
+    }
+
+    async fn receive_value(&self, input: &mut Input<'_>) -> io::Result<BytesMut> {
+        let (Input { receiver, buffer, .. }, mut scanner) = (input, ReplyScanner::default());
+        loop {
+            if let Some(length) = scanner.scan(buffer).map_err(io::Error::other)? {
+                return Ok(buffer.split_to(length));
+            }
+            let message = receiver.receive_unless_silent::<Bytes>(SILENCE_TIMEOUT).await?;
+            buffer.extend_from_slice(&message);
+            // The command has executed, so its reply must not be given up.
+            let limit = self.node.client_memory.limit_bytes;
+            wait_until(|| self.memory_account.poll_reservation(buffer.len(), limit)).await;
+        }
+    }
+
+    async fn receive_reply(
+        &self,
+        input: &mut Input<'_>,
         command: &Command,
-        replies: &mut Vec<u8>,
-    ) -> io::Result<usize> {
-        let mut reply = BytesMut::new();
+    ) -> io::Result<OwnerReply> {
+        let mut result = (Outcome::Completed, BytesMut::new());
         for _ in 0..command.reply_count {
-            let mut scanner = ReplyScanner::default();
-            let length = loop {
-                if let Some(length) = scanner.scan(input).map_err(io::Error::other)? {
-                    break length;
-                }
-                let message = receiver.receive_unless_silent::<Bytes>(SILENCE_TIMEOUT).await?;
-                input.extend_from_slice(&message);
-                // The command has executed, so its reply must not be given up.
-                let limit = self.node.client_memory.limit_bytes;
-                wait_until(|| self.memory_account.poll_reservation(input.len(), limit)).await;
+            let value = self.receive_value(input).await?;
+            let (outcome, reply) = input.format.decode_value(command.slot, value)?;
+            let reply = match reply {
+                Some(reply) => reply,
+                None => self.receive_value(input).await?,
             };
             // The refusal of a queued command says more than EXECABORT.
-            match is_refusal(&reply) {
-                true => input.advance(length),
-                false => reply = input.split_to(length),
+            if !matches!(result.0, Outcome::Refused(_)) {
+                result = (outcome, reply);
             }
         }
-        replies.extend_from_slice(&reply);
-        Ok(replies.len() - reply.len())
+        // The owner has discarded a command that needs MOVED.
+        let needs_redirect = result.0 == Outcome::Refused(Refusal::Disconnected)
+            && self.client.has_hung_up()
+            && expects_redirects(self.node, &self.client);
+        Ok(if needs_redirect {
+            OwnerReply::NotExecuted
+        } else {
+            OwnerReply::Received(result.0, result.1)
+        })
     }
 
-    /// Replaces the last reply, at `offset`, if the owner has discarded a command that needs MOVED.
-    fn redirect_discarded_command(&mut self, slot: Slot, replies: &mut Vec<u8>, offset: usize) {
-        if self.client.has_hung_up()
-            && parse_outcome(slot, &replies[offset..]) == Outcome::Refused(Refusal::Disconnected)
-            && expects_redirects(self.node, &self.client)
-        {
-            replies.truncate(offset);
-            self.redirect_slot(slot).write_to(&mut ReplyWriter::new(replies, self.protocol));
-        }
-    }
-
-    /// Applies what the owner's session has recorded with the last reply, at `offset`, to the rest of this
-    /// one. That can replace the reply.
-    fn inspect_reply(&mut self, command: &Command, replies: &mut Vec<u8>, offset: usize) {
-        let (slot, reply) = (command.slot, &replies[offset..]);
-        if let Some(source) = command.script.as_ref().filter(|_| !reply.starts_with(b"-")) {
-            self.cache_forwarded_script(source);
-        }
-        let outcome = parse_outcome(slot, reply);
-        if matches!(outcome, Outcome::Refused(Refusal::Moved { .. })) {
+    /// Applies the outcome of `command` to the rest of this session, and appends the client's reply.
+    fn append_reply(&mut self, command: &Command, reply: OwnerReply, replies: &mut Vec<u8>) {
+        let (slot, offset) = (command.slot, replies.len());
+        let (outcome, reply) = match reply {
+            OwnerReply::Received(outcome, reply) => (outcome, Ok(reply)),
+            OwnerReply::NotExecuted => {
+                let error = self.redirect_slot(slot);
+                (Outcome::from_error(&error), Err(error))
+            }
+            OwnerReply::Lost => {
+                let message = format!("The owner of slot {slot} has failed before its reply");
+                (Outcome::Unknown, Err(CommandError::UnknownOutcome(message.into())))
+            }
+        };
+        if reply.is_ok() && matches!(outcome, Outcome::Refused(Refusal::Moved { .. })) {
             self.redirect_slot(slot);
         }
+        let is_own_error = reply.is_err();
         let ((pipeline, host), request) = (self.borrow_pipeline(), (slot, command.is_write));
-        if let Some(error) =
-            pipeline.handle_forwarded_outcome(&host, request, &outcome, read_time())
-        {
-            replies.truncate(offset);
-            error.write_to(&mut ReplyWriter::new(replies, self.protocol));
+        let error = pipeline.handle_forwarded_outcome(&host, request, &outcome, read_time());
+        match error.map_or(reply, Err) {
+            Ok(reply) => replies.extend_from_slice(&reply),
+            Err(error) => error.write_to(&mut ReplyWriter::new(replies, self.protocol)),
         }
+        if is_own_error {
+            self.worker.statistics.record_error(&replies[offset..]);
+        }
+        if let Some(source) = command.script.as_ref().filter(|_| replies[offset] != b'-') {
+            self.cache_forwarded_script(source);
+        }
+        self.client.add_outcome(&outcome, replies, offset);
     }
 
     /// Passes `replies` to the session if they are large, and waits until it has room for more.

@@ -27,7 +27,6 @@ mod request_timer;
 mod reroute;
 mod retry_order;
 mod retry_window;
-mod script_errors;
 mod self_redirect;
 mod state;
 mod transfer;

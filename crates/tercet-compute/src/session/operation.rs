@@ -72,9 +72,7 @@ pub(super) fn start(
         }
         let outcome = state.operation_outcome.take().map_or(Outcome::Completed, |outcome| *outcome);
         state.report_outcome(request, &outcome);
-        if outcome == Outcome::Completed {
-            state.encode_script_error(spec, &mut reply);
-        }
+        state.client.add_outcome(&outcome, &mut reply, 0);
         let is_push = spec.flags.contains(CommandFlags::PUBSUB | CommandFlags::NOSCRIPT)
             && !reply.starts_with(b"-");
         Completion { state, reply, dependency, is_push, rerouted_command: None }

@@ -109,6 +109,7 @@ impl SessionState {
         let Some(error) = self.choose_reply(cause, is_last_reply) else { return };
         error.write_to(reply);
         self.worker.statistics.record_error(&reply.buffer[offset..]);
+        self.client.add_outcome(&Outcome::from_error(&error), reply.buffer, offset);
         if let Some(spec) = spec {
             self.worker.statistics.commands[spec.index].rejection_count.add(1);
         }

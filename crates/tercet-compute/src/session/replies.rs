@@ -5,7 +5,7 @@ use std::ops::{Deref, Range};
 use std::sync::{Arc, Weak};
 use std::task::Poll;
 
-use tercet_pipeline::{FailurePass, PendingReplies, PendingRequest, WithheldOutput};
+use tercet_pipeline::{FailurePass, Outcome, PendingReplies, PendingRequest, WithheldOutput};
 use tercet_prefetch::PrefetchQueue;
 use tercet_resp::{Protocol, ReplyWriter};
 
@@ -250,6 +250,7 @@ impl ReplyQueue {
                 Some(error) => {
                     error.write_to(&mut self.get_writer(Protocol::Resp2));
                     self.worker.statistics.record_error(&self.buffer[offset..]);
+                    client.add_outcome(&Outcome::from_error(&error), &mut self.buffer, offset);
                 }
                 None => {
                     self.buffer.extend_from_slice(&old_buffer[range.clone()]);

@@ -122,17 +122,33 @@ fn long_pipeline_with_large_replies_keeps_its_order() {
 }
 
 #[test]
-fn silent_owner_closes_the_connection_and_executes_nothing_later() {
+fn silent_owner_is_fenced_before_the_reply_and_executes_nothing_later() {
     let cluster = Cluster::start();
     let (mut client, owner) = (connect_as_jedis(&cluster), cluster.find_owner("b"));
     client.assert_replies("SET b 1\nGET b", "+OK | '1'");
     cluster.pause(owner);
     client.assert_replies("INCR c\nSET b 2\nPING", "1");
-    client.assert_closed();
+    client.assert_received("-UNKNOWNOUTCOME... | +PONG");
+    assert_ne!(cluster.find_owner("b"), owner);
     cluster.connect().call_until_success(["SET", "b", "3"]);
     cluster.resume(owner);
     wait_until("the slot returns", DEFAULT_TIMEOUT, || cluster.find_owner("b") == owner);
     Client::connect_to_owner(&cluster, "b").wait_for_reply("GET b", "\"3\"");
+}
+
+/// After a closed connection, ioredis would repeat the writes for the other slots too, in any order.
+#[test]
+fn crash_of_an_owner_fails_only_the_forwarded_commands_for_its_slots() {
+    let cluster = Cluster::start();
+    let mut client = connect_as(&cluster, "ioredis", "6.2.0");
+    let mut admin = Client::connect_to_owner(&cluster, "b");
+    admin.assert_replies("CLIENT PAUSE 600000 WRITE", "+OK");
+    client.send("INCR b\nINCR a\nINCR c\nGET b\nINCR a");
+    admin.wait_for_reply("INFO clients", "blocked_clients:1");
+    cluster.kill(cluster.find_owner("b"));
+    client.assert_received("-UNKNOWNOUTCOME... | 1 | 1");
+    assert!(client.receive().as_error().is_some_and(|error| !error.starts_with("UNKNOWN")));
+    client.assert_received("2");
 }
 
 #[test]

@@ -122,7 +122,9 @@ fn writes_keep_their_order_through_pauses() {
     repeat_fault(|cluster, load, owner| {
         load.record_event(EventKind::Pause);
         cluster.pause(owner);
-        std::thread::sleep(Duration::from_secs(5));
+        std::thread::sleep(Duration::from_secs(
+            std::env::var("PAUSE").map_or(5, |s| s.parse().unwrap()),
+        ));
         cluster.resume(owner);
         load.wait_for_progress();
     });
