@@ -3,7 +3,7 @@
 use tercet_commands::Refusal;
 use tercet_log::{Slot, Time};
 
-use crate::{ClientProfile, SlotObstacle, SlotRecovery};
+use crate::{ClientProfile, Handoff, SlotObstacle, SlotRecovery};
 
 /// The state that a connection's commands have set.
 #[derive(Clone, Copy, Debug, Default)]
@@ -47,16 +47,21 @@ pub trait Host {
     fn find_release_time(&self, slot: Slot, now: Time) -> Option<Time>;
     /// The MOVED for a slot that another node serves.
     fn find_redirect(&self, slot: Slot) -> Option<Refusal>;
+    /// A MOVED that names this node.
+    fn make_self_redirect(&self, slot: Slot) -> Refusal;
     /// If the map is stale, a MOVED to a node of another zone.
     fn find_fallback_redirect(&self, slot: Slot) -> Option<Refusal>;
     /// Whether `cause` is a redirect that names a failed node.
     fn is_target_down(&self, cause: &Refusal) -> bool;
+    /// Set if this node has got `slot` in a planned move.
+    fn find_handoff(&self, slot: Slot) -> Option<Handoff>;
+    /// That of [`SlotRecovery`].
+    fn get_takeover_time(&self, slot: Slot) -> Option<Time>;
+    /// Call only if a request for `slot` could execute, since it ends an outage.
     fn get_recovery(&self, slot: Slot, now: Time) -> SlotRecovery;
     /// Whether a node left requests unanswered in the slot's last failure, without closing their
     /// connections: a failed owner whose process may still exist, or this node while it lacked leases.
-    fn follows_silence(&self, _slot: Slot) -> bool {
-        false
-    }
+    fn follows_silence(&self, slot: Slot) -> bool;
     /// A request for `slot` was refused, and its retry may come when the slot has recovered.
     fn record_outage(&self, slot: Slot);
 

@@ -8,10 +8,19 @@ use tercet_log::Time;
 
 use crate::{ClientProfile, DocumentedError, Host, PipelineState, PrecedingWrite};
 
+/// What the connection's earlier requests mean for the error of one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RequestHistory {
+    pub(crate) preceding_write: PrecedingWrite,
+    /// It is a read between WATCH and MULTI. After a redirect, the library would send the transaction to
+    /// the new owner, where it has no WATCH.
+    pub(crate) follows_watch: bool,
+}
+
 /// What the choice of an error depends on, besides its cause and the library.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RefusalContext {
-    pub preceding_write: PrecedingWrite,
+    pub history: RequestHistory,
     /// The request is a write that may have waited in this node during a pause and a takeover, so its
     /// retry could follow the client's later writes.
     pub may_be_overtaken: bool,
@@ -37,10 +46,13 @@ impl ClientProfile {
             _ if context.may_be_overtaken => make_unretried_error(
                 "it may have waited in this node while its slot was taken over",
             ),
-            _ if context.preceding_write != PrecedingWrite::None
+            _ if context.history.preceding_write != PrecedingWrite::None
                 && self.repeats_executed_writes(cause.is_redirect()) =>
             {
-                self.make_partial_pipeline_error(context.preceding_write)
+                self.make_partial_pipeline_error(context.history.preceding_write)
+            }
+            Moved { .. } if context.history.follows_watch => {
+                make_unretried_error("its slot has moved since WATCH. Start the transaction again")
             }
             NoQuorum { slot }
                 if self.repeats_writes_after_cluster_down && !context.is_transaction =>
@@ -73,8 +85,11 @@ impl ClientProfile {
 
     /// Whether `cause` can make the library repeat the later requests of its pipeline, for all slots.
     pub(crate) fn repeats_later_requests(&self, cause: &Refusal) -> bool {
-        self.repeats_pipeline_after_first_error
-            && !matches!(cause, Refusal::Moved { .. } | Refusal::Busy(_))
+        match cause {
+            Refusal::Moved { .. } => self.repeats_other_slots_after_redirect(),
+            Refusal::Busy(_) => false,
+            _ => self.repeats_pipeline_after_first_error,
+        }
     }
 }
 
@@ -92,10 +107,19 @@ pub struct RefusedRequest {
 impl PipelineState {
     /// That of the current request. For a tunnel, the sender decides what its client would repeat.
     #[inline]
-    pub fn get_preceding_write(&self, profile: &ClientProfile) -> PrecedingWrite {
+    fn get_preceding_write(&self, profile: &ClientProfile) -> PrecedingWrite {
         match self.get_hop_count() {
             0 => self.executed_writes.get_preceding_write(profile),
             _ => PrecedingWrite::None,
+        }
+    }
+
+    /// That of the current request.
+    #[inline]
+    pub fn get_history(&self, profile: &ClientProfile) -> RequestHistory {
+        RequestHistory {
+            preceding_write: self.get_preceding_write(profile),
+            follows_watch: self.follows_watch,
         }
     }
 
@@ -118,7 +142,7 @@ impl PipelineState {
     ) -> Option<CommandError> {
         let profile = host.get_profile();
         let context = RefusalContext {
-            preceding_write: self.get_preceding_write(profile),
+            history: self.get_history(profile),
             may_be_overtaken: request.may_write
                 && profile.leaves_silent_node
                 && self.route.backlog.may_predate_loss(host.get_last_loss_time())

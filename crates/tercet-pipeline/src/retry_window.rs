@@ -11,11 +11,16 @@ use std::time::Duration;
 use tercet_commands::CommandError;
 use tercet_log::{Slot, Time};
 
-use crate::{ClientProfile, Host, PipelineState};
+use crate::{ClientProfile, Host, PARK_TIMEOUT, PipelineState};
 
 /// A client that is short of CPU time, or waits for a node's map, is still covered if it is this late
 /// with its first write, and again with its last retry.
 const MAX_CLIENT_DELAY: Duration = Duration::from_secs(2);
+/// Covers a round of retries, after which the writes that a client has scattered together have arrived.
+pub(crate) const LATE_WRITE_HOLD_DURATION: Duration = PARK_TIMEOUT;
+/// A client with an old map picks a random node for each request, and reloads the map unless that is the
+/// owner. So it has a new one after this many requests, except with a probability of at most 2^-8.
+const MAP_PROBE_COUNT: u8 = 8;
 const MAX_BUSY_GAP: Duration = Duration::from_millis(20);
 const MIN_STALL_DURATION: Duration = Duration::from_millis(150);
 /// A client whose process has stalled has not run its retry timers meanwhile.
@@ -23,26 +28,26 @@ const DURATION_AFTER_STALL: Duration = Duration::from_millis(600);
 
 /// How a library repeats the writes that had no reply or a retryable error when their slot failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FailoverRetry {
-    /// Its writes are never refused.
-    Unguarded,
-    /// It repeats a write within this time of the slot's recovery.
-    Within(Duration),
-    /// The same. Also, until a redirect updates its map, it sends each request for a failed node's
-    /// slots to a random node. An idle client starts that at any later time.
-    OnRandomNodes {
-        duration: Duration,
-        /// Replaces `duration` after a [silence](Host::follows_silence).
-        duration_after_silence: Duration,
-    },
+pub struct FailoverRetry {
+    /// It repeats a write within this time of the slot's recovery. Zero if its writes are never refused.
+    pub duration: Duration,
+    /// Replaces `duration` after a [silence](Host::follows_silence).
+    pub duration_after_silence: Duration,
+    /// Until a redirect updates its map, it sends each request for a failed node's slots to a random node.
+    /// An idle client starts that at any later time.
+    pub uses_random_nodes: bool,
 }
 
 impl FailoverRetry {
-    pub fn get_duration(self) -> Duration {
-        match self {
-            Self::Unguarded => Duration::ZERO,
-            Self::Within(duration) | Self::OnRandomNodes { duration, .. } => duration,
-        }
+    pub const UNGUARDED: Self = Self::from_duration(Duration::ZERO);
+
+    pub const fn from_duration(duration: Duration) -> Self {
+        Self { duration, duration_after_silence: duration, uses_random_nodes: false }
+    }
+
+    #[inline]
+    pub fn is_guarded(self) -> bool {
+        !self.duration.is_zero()
     }
 }
 
@@ -69,7 +74,15 @@ enum WritePace {
 /// the connection's first write for a recovered slot, since its retries follow its own map and timers.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RetryWindow {
-    connection_time: Time,
+    /// The client's map has the takeovers up to this time.
+    map_time: Time,
+    /// The requests for slots that were taken over after `map_time`, and before `probe_start`.
+    probe_count: u8,
+    probe_start: Time,
+    /// Once `probe_count` is complete, the client's scattered requests have arrived by this time.
+    probe_end: Time,
+    /// The writes that have arrived up to this time were held, and no other has followed.
+    admitted_arrival: Time,
     /// The connection has had a window for the recoveries up to this time, once `deadline` has passed.
     known_until: Time,
     /// Until `deadline`, writes are refused for the slots that recovered after this time.
@@ -84,7 +97,53 @@ pub(crate) struct RetryWindow {
 
 impl RetryWindow {
     pub fn new(connection_time: Time) -> Self {
-        Self { connection_time, ..Self::default() }
+        Self { map_time: connection_time, ..Self::default() }
+    }
+
+    fn may_have_old_map(&self, takeover_time: Option<Time>, arrival: Time) -> bool {
+        let is_proven = self.probe_count == MAP_PROBE_COUNT && arrival >= self.probe_end;
+        let map_time = if is_proven { self.probe_start } else { self.map_time };
+        takeover_time > Some(self.known_until.max(map_time))
+    }
+
+    fn record_probe(&mut self, takeover_time: Time, arrival: Time, delay: Duration) {
+        if !self.may_have_old_map(Some(takeover_time), arrival) {
+            return;
+        }
+        if takeover_time > self.probe_start {
+            if self.probe_count == MAP_PROBE_COUNT && arrival >= self.probe_end {
+                self.map_time = self.probe_start;
+            }
+            (self.probe_count, self.probe_start) = (0, arrival.max(takeover_time));
+        }
+        if self.probe_count < MAP_PROBE_COUNT {
+            (self.probe_count, self.probe_end) = (self.probe_count + 1, arrival + delay);
+        }
+    }
+
+    /// Call for each read of a slot that was taken over. Writes may have been scattered together with it.
+    pub fn record_read(&mut self, takeover_time: Time, arrival: Time) {
+        self.record_probe(takeover_time, arrival, MAX_CLIENT_DELAY);
+    }
+
+    /// Call for a [late write](Self::is_late_write) that has been held, and that no other has followed.
+    pub fn admit_late_write(&mut self, takeover_time: Time, arrival: Time) {
+        self.record_probe(takeover_time, arrival, Duration::ZERO);
+        self.admitted_arrival = arrival;
+    }
+
+    /// Whether a write would open a window only because the client may have an old map. It is then no
+    /// retry of an executed one, and the only risk is its order among the writes that were sent with it.
+    fn is_late_write(
+        &self,
+        duration: Duration,
+        takeover_time: Option<Time>,
+        arrival: Time,
+    ) -> bool {
+        self.may_have_old_map(takeover_time, arrival)
+            && arrival > self.admitted_arrival
+            && arrival >= self.deadline
+            && takeover_time.is_some_and(|time| arrival >= time + duration + MAX_CLIENT_DELAY)
     }
 
     /// Returns whether a write that arrived at `arrival` may be a retry, and so must not execute.
@@ -99,12 +158,12 @@ impl RetryWindow {
         let Some(recovery_time) = recovery.takeover_time.max(recovery.outage_end) else {
             return false;
         };
-        let duration = retry.get_duration();
-        if !matches!(retry, FailoverRetry::OnRandomNodes { .. }) {
-            return retry != FailoverRetry::Unguarded && arrival < recovery_time + duration;
+        let duration = retry.duration;
+        if !retry.uses_random_nodes {
+            return retry.is_guarded() && arrival < recovery_time + duration;
         }
-        let may_have_old_map =
-            recovery.takeover_time > Some(self.known_until.max(self.connection_time));
+        let may_have_old_map = arrival > self.admitted_arrival
+            && self.may_have_old_map(recovery.takeover_time, arrival);
         let may_be_late = recovery_time > self.known_until
             && arrival < recovery_time + duration + MAX_CLIENT_DELAY;
         if may_have_old_map || may_be_late {
@@ -144,8 +203,34 @@ impl PipelineState {
         match self.forwarded_retry_window {
             Duration::ZERO => profile.failover_retry,
             // The forwarding node has the client's connection, and applies the rest.
-            duration => FailoverRetry::Within(duration),
+            duration => FailoverRetry::from_duration(duration),
         }
+    }
+
+    /// Call for a refusal whose retry can come when this node serves `slot` again, without a takeover.
+    pub(crate) fn record_outage(&self, host: &impl Host, slot: Slot) {
+        if self.get_failover_retry(host.get_profile()).is_guarded() {
+            host.record_outage(slot);
+        }
+    }
+
+    fn find_slot_retry(&self, host: &impl Host, slot: Slot) -> FailoverRetry {
+        let mut retry = self.get_failover_retry(host.get_profile());
+        if retry.is_guarded() && host.follows_silence(slot) {
+            retry.duration = retry.duration_after_silence;
+        }
+        retry
+    }
+
+    /// A transaction is never late, since its WATCH may have been lost with the former owner.
+    #[inline]
+    pub(crate) fn is_late_write(&self, host: &impl Host, slot: Slot, arrival: Time) -> bool {
+        let Some(takeover_time) = host.get_takeover_time(slot) else { return false };
+        let retry = self.find_slot_retry(host, slot);
+        retry.uses_random_nodes
+            && self.retry_window.get().is_late_write(retry.duration, Some(takeover_time), arrival)
+            && host.is_served(slot)
+            && !host.get_connection_state().is_in_transaction
     }
 
     /// Whether a write for `slot` may be a retry, and so must be neither executed nor forwarded. The
@@ -157,13 +242,8 @@ impl PipelineState {
         arrival: Time,
         now: Time,
     ) -> bool {
-        let mut retry = self.get_failover_retry(host.get_profile());
-        if let FailoverRetry::OnRandomNodes { duration, duration_after_silence } = &mut retry
-            && host.follows_silence(slot)
-        {
-            *duration = *duration_after_silence;
-        }
-        retry != FailoverRetry::Unguarded && {
+        let retry = self.find_slot_retry(host, slot);
+        retry.is_guarded() && {
             let mut window = self.retry_window.get();
             let is_refused =
                 window.refuses_write(retry, host.get_recovery(slot, now), arrival, now);
@@ -187,7 +267,8 @@ mod tests {
     use super::*;
 
     const DURATION: Duration = Duration::from_secs(1);
-    const SCATTERED: FailoverRetry = FailoverRetry::OnRandomNodes {
+    const SCATTERED: FailoverRetry = FailoverRetry {
+        uses_random_nodes: true,
         duration: DURATION,
         duration_after_silence: Duration::from_secs(3),
     };
@@ -216,7 +297,7 @@ mod tests {
     #[test]
     fn only_guarded_libraries_and_recovered_slots_are_refused() {
         let unguarded = [(make_takeover(100), 100)];
-        assert!(collect_refused_times(FailoverRetry::Unguarded, 0, unguarded).is_empty());
+        assert!(collect_refused_times(FailoverRetry::UNGUARDED, 0, unguarded).is_empty());
         let writes = [(make_takeover(100), 100), (SlotRecovery::default(), 101)];
         assert_eq!(collect_refused_times(SCATTERED, 0, writes), [100]);
     }
@@ -250,7 +331,36 @@ mod tests {
     fn older_connection_has_one_window_from_its_first_write() {
         let writes = [5000, 5200, 5999, 6000, 9000].map(|time| (make_takeover(100), time));
         assert_eq!(collect_refused_times(SCATTERED, 0, writes), [5000, 5200, 5999]);
-        assert!(collect_refused_times(FailoverRetry::Within(DURATION), 0, writes).is_empty());
+        assert!(collect_refused_times(FailoverRetry::from_duration(DURATION), 0, writes).is_empty());
+    }
+
+    #[test]
+    fn reads_prove_a_new_map_once_the_writes_that_were_sent_with_them_have_arrived() {
+        let is_refused = |read_count, takeover_ms, write_ms| {
+            let mut window = RetryWindow::new(make_time(0));
+            (0..read_count).for_each(|_| window.record_read(make_time(100), make_time(5000)));
+            let time = make_time(write_ms);
+            window.refuses_write(SCATTERED, make_takeover(takeover_ms), time, time)
+        };
+        assert!(!is_refused(8, 100, 7000));
+        assert!(
+            is_refused(7, 100, 7000) && is_refused(8, 100, 6999) && is_refused(8, 5001, 60_000)
+        );
+    }
+
+    #[test]
+    fn only_the_first_late_writes_need_a_hold() {
+        let (mut window, recovery) = (RetryWindow::new(make_time(0)), make_takeover(100));
+        assert!(!window.is_late_write(DURATION, recovery.takeover_time, make_time(3099)));
+        for index in 0..20 {
+            let time = make_time(3100 + index);
+            let is_late = window.is_late_write(DURATION, recovery.takeover_time, time);
+            assert_eq!(is_late, index < 8);
+            if is_late {
+                window.admit_late_write(make_time(100), time);
+            }
+            assert!(!window.refuses_write(SCATTERED, recovery, time, time));
+        }
     }
 
     #[test]

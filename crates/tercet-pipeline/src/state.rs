@@ -8,9 +8,9 @@ use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, Refusal
 use tercet_log::{Slot, Time};
 
 use crate::order::{ExecutedWrites, Refusals};
-use crate::retry_window::RetryWindow;
-use crate::route::RouteState;
-use crate::{Callers, Host, RefusedRequest, SlotScope};
+use crate::retry_window::{LATE_WRITE_HOLD_DURATION, RetryWindow};
+use crate::route::{HANDOFF_HOLD_DURATION, HandoffHolds, RouteState};
+use crate::{Callers, Host, Policy, RefusedRequest, SlotScope};
 
 /// How a request ended, as far as later requests depend on it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +42,15 @@ pub struct PipelineState {
     pub(crate) retry_window: Cell<RetryWindow>,
     /// Zero unless the requests come through a tunnel.
     pub(crate) forwarded_retry_window: Duration,
+    /// See [`RequestHistory`](crate::RequestHistory).
+    pub(crate) follows_watch: bool,
+    /// The time of the latest input.
+    arrival: Time,
+    handoff_holds: HandoffHolds,
+    /// Until then, the current request waits for an earlier one that may take another way.
+    hold_end: Option<Time>,
+    /// Set if the current request is dispatched again after a hold.
+    previous_hold_end: Option<Time>,
     /// A write got UNKNOWNOUTCOME since the last WAIT.
     has_unknown_outcome: bool,
 }
@@ -54,6 +63,11 @@ impl PipelineState {
             route: RouteState::new(connection_time),
             retry_window: Cell::new(RetryWindow::new(connection_time)),
             forwarded_retry_window: Duration::ZERO,
+            follows_watch: false,
+            arrival: connection_time,
+            handoff_holds: HandoffHolds::default(),
+            hold_end: None,
+            previous_hold_end: None,
             has_unknown_outcome: false,
         }
     }
@@ -61,6 +75,7 @@ impl PipelineState {
     /// Call for each read of input. `is_idle` says that every earlier request has had its reply.
     #[inline]
     pub fn handle_input(&mut self, is_idle: bool, now: Time) {
+        self.arrival = now;
         self.route.backlog.record_read(now);
         if is_idle {
             self.executed_writes.record_round_trip();
@@ -77,6 +92,7 @@ impl PipelineState {
     #[inline]
     pub fn start_request(&mut self) {
         self.refusals.is_last_request_retried_here = false;
+        (self.previous_hold_end, self.follows_watch) = (self.hold_end.take(), false);
     }
 
     /// Fails if the refusal of an earlier request covers this one. The caller may hold a slot's lock.
@@ -87,11 +103,33 @@ impl PipelineState {
         spec: &CommandSpec,
         slot: Option<Slot>,
     ) -> CommandResult {
-        slot.inspect(|&slot| self.executed_writes.record_request(slot));
+        if let Some(slot) = slot {
+            self.executed_writes.record_request(slot);
+            self.follows_watch =
+                host.is_watched(slot) && self.may_precede_transaction(host, spec, slot);
+            if host.get_profile().failover_retry.uses_random_nodes
+                && spec.is_pure_read()
+                && let Some(takeover_time) = host.get_takeover_time(slot)
+            {
+                self.retry_window.get_mut().record_read(takeover_time, self.arrival);
+            }
+        }
         if matches!(spec.handler, Handler::Server(ServerCommand::Watch)) {
             self.executed_writes.record_watch();
         }
         if self.refusals.is_active() { self.apply_refusals(host, spec, slot) } else { Ok(()) }
+    }
+
+    /// Whether a request for a watched `slot` may be a read on which a transaction will depend.
+    #[cold]
+    fn may_precede_transaction(&self, host: &impl Host, spec: &CommandSpec, slot: Slot) -> bool {
+        // A client can leave a WATCH open for good. It has its redirect once that is old, or behind a WATCH.
+        let absence = host.find_departure_time(slot).map(|time| self.arrival.duration_since(time));
+        host.get_profile().routes_watch_separately
+            && Policy::WatchedSlots.covers_command(spec)
+            && Policy::WatchedSlots.apply_absence(absence.unwrap_or_default()).is_some()
+            && !host.get_connection_state().is_in_transaction
+            && !self.is_refused(SlotScope::One(slot))
     }
 
     #[cold]
@@ -102,7 +140,19 @@ impl PipelineState {
         slot: Option<Slot>,
     ) -> CommandResult {
         if let Some(slot) = slot.filter(|&slot| !defers_refusal(host, spec, slot)) {
-            self.refusals.check_slot(slot)?;
+            self.refusals.check_slot(slot).map_err(|cause| match cause {
+                Refusal::NotResident if !spec.is_pure_read() => {
+                    self.record_unloaded_write(host, slot);
+                    cause
+                }
+                // A library that only looks like this one follows the redirect, but may fail on TRYAGAIN.
+                Refusal::EarlierRequest
+                    if host.get_profile().repeats_other_slots_after_redirect() =>
+                {
+                    host.find_redirect(slot).unwrap_or_else(|| host.make_self_redirect(slot))
+                }
+                cause => cause,
+            })?;
         }
         // The request may be another caller's, whose writes a retry could repeat or reorder.
         let is_same_caller = match host.get_profile().callers {
@@ -117,6 +167,38 @@ impl PipelineState {
             self.refusals.remove_refused_write();
         }
         Ok(())
+    }
+
+    /// Call for each admitted write outside a transaction, and for the EXEC of one. Returns whether to
+    /// dispatch it again after [`RETRY_INTERVAL`](crate::RETRY_INTERVAL). `is_alone` says that only reads
+    /// follow it in the input.
+    pub fn must_hold_write(
+        &mut self,
+        host: &impl Host,
+        slot: Slot,
+        is_alone: impl FnOnce() -> bool,
+        arrival: Time,
+        now: Time,
+    ) -> bool {
+        let is_late = self.is_late_write(host, slot, arrival) && is_alone();
+        let may_overtake = |holds: &mut HandoffHolds| {
+            host.get_profile().overtakes_forwarded_writes
+                && host.find_handoff(slot).is_some_and(|handoff| {
+                    host.is_served(slot) && holds.try_start_hold(handoff, now)
+                })
+        };
+        self.hold_end = match self.previous_hold_end {
+            Some(time) if now < time => Some(time),
+            Some(_) if is_late => {
+                let takeover_time = host.get_takeover_time(slot).unwrap_or_default();
+                self.retry_window.get_mut().admit_late_write(takeover_time, arrival);
+                None
+            }
+            None if is_late => Some(now + LATE_WRITE_HOLD_DURATION),
+            None if may_overtake(&mut self.handoff_holds) => Some(now + HANDOFF_HOLD_DURATION),
+            _ => None,
+        };
+        self.hold_end.is_some()
     }
 
     /// Call before the current request uses `slot`, which it may not have declared.
@@ -154,7 +236,9 @@ impl PipelineState {
     ) {
         let profile = host.get_profile();
         scope.inspect(|&scope| self.refusals.record_refusal(scope, cause));
-        if profile.repeats_later_requests(cause) {
+        if profile.repeats_later_requests(cause)
+            && !self.would_repeat_write(host, cause.is_redirect())
+        {
             self.refusals.record_refusal(SlotScope::All, cause);
         }
         // More of the pipeline may arrive after the refusal ends, so forwarding is suspended too.
@@ -178,6 +262,11 @@ impl PipelineState {
             Outcome::Completed => {}
             Outcome::Refused(cause) => {
                 self.refuse(host, scope, cause, now);
+                if let (Some(SlotScope::One(slot)), true, Refusal::NotResident) =
+                    (scope, may_write, cause)
+                {
+                    self.record_unloaded_write(host, slot);
+                }
                 if may_write {
                     self.refusals.record_refused_write(cause);
                 }
@@ -215,6 +304,13 @@ impl PipelineState {
     #[inline]
     pub fn record_write(&mut self, slot: Slot) {
         self.executed_writes.record_write(slot);
+    }
+
+    /// Call if a write is refused while a key loads. Scattered retries would lose their order.
+    fn record_unloaded_write(&self, host: &impl Host, slot: Slot) {
+        if host.get_profile().scatters_retries {
+            host.record_outage(slot);
+        }
     }
 
     pub(crate) fn record_unknown_outcome(&mut self) {

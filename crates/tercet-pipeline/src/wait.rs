@@ -8,7 +8,7 @@ use std::time::Duration;
 use tercet_commands::Refusal;
 use tercet_log::{Slot, Time};
 
-use crate::{ClientProfile, FailoverRetry, Host, PipelineState, SlotScope};
+use crate::{ClientProfile, Host, PipelineState, SlotScope};
 
 /// Below the shortest default timeout of a client (250 ms).
 pub const PARK_TIMEOUT: Duration = Duration::from_millis(150);
@@ -47,7 +47,7 @@ pub enum WaitReason {
     Data,
     /// A read waits until this time to be redirected to the same node.
     SelfRedirect(Time),
-    /// The client must first repeat an earlier request.
+    /// An earlier request of the client may still arrive by another way.
     Retry,
 }
 
@@ -128,10 +128,8 @@ impl PipelineState {
             Some(redirect) => Err(redirect),
             None => {
                 (self.continue_wait(wait, obstacle, release_time, now)).map_err(|unavailability| {
-                    let retry = self.get_failover_retry(host.get_profile());
-                    if unavailability != Unavailability::Locked && retry != FailoverRetry::Unguarded
-                    {
-                        host.record_outage(slot);
+                    if unavailability != Unavailability::Locked {
+                        self.record_outage(host, slot);
                     }
                     unavailability.find_refusal(host, slot)
                 })

@@ -1,7 +1,6 @@
 //! The part of each connection that other threads use, and the registry of connections.
 
 mod description;
-mod self_redirects;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -19,7 +18,6 @@ use tercet_pipeline::{ClientIdentity, ClientProfile, Outcome, ReportedSlots};
 use tercet_resp::{Protocol, ReplyWriter};
 
 pub(crate) use self::description::describe_client;
-pub(crate) use self::self_redirects::{RedirectedRead, SelfRedirects};
 use crate::client_memory::{ClientMemory, UNCHARGED_BYTES};
 use crate::config::ComputeConfig;
 use crate::forwarding::OutcomeFormat;

@@ -24,6 +24,7 @@ pub(crate) use self::stale_map::{
 use crate::clients::Client;
 use crate::config::split_address;
 use crate::node::Node;
+use crate::replica_endpoint::EndpointRole;
 use crate::replication::read_time;
 
 /// Clients reload once, so the notification waits this long for the other slots that are moving.
@@ -93,10 +94,15 @@ fn report_takeovers(node: &Node, previous: &Topology, push: &[u8]) {
     // A client whose map has only the failed node is connected to no other.
     let may_redirect = !has_single_owner(previous);
     let redirect_deadline = read_time() + REDIRECT_TIMEOUT;
-    node.self_redirects.clear();
     node.slots.subscriptions.deliver(STACK_EXCHANGE_CHANNEL, b"*");
     let clients = node.clients.collect_all();
-    node.self_redirects.record_replica_readers(&clients);
+    let replica_readers = clients.iter().filter(|client| {
+        client.endpoints.role == EndpointRole::Replica
+            && client.find_last_command().is_some_and(|spec| spec.is_pure_read())
+    });
+    let readers =
+        replica_readers.map(|client| (client.endpoints.remote.ip(), client.get_profile()));
+    node.self_redirects.lock().handle_takeover(readers);
     for client in clients {
         let profile = client.get_profile();
         let follows_redirect = match profile.self_redirect_retry {

@@ -13,16 +13,18 @@ use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use crossbeam_utils::atomic::AtomicCell;
+use parking_lot::Mutex;
 use tercet_cluster::Topology;
 use tercet_commands::{CommandError, Refusal};
 use tercet_controller_client::ControllerClient;
 use tercet_log::{NodeId, Slot, Time};
 use tercet_net::Network;
+use tercet_pipeline::SelfRedirects;
 
 use self::metadata_confirmation::MetadataConfirmation;
 use crate::acl::AclLog;
 use crate::client_memory::ClientMemory;
-use crate::clients::{Clients, SelfRedirects};
+use crate::clients::Clients;
 use crate::config::ComputeConfig;
 use crate::config::split_address;
 use crate::diagnostics::{LatencyMonitor, Monitors, SlowLog};
@@ -91,7 +93,7 @@ pub(crate) struct Node {
     pub scripts: ScriptStore,
     pub running_scripts: RunningScripts,
     pub topology_replies: TopologyReplies,
-    pub self_redirects: SelfRedirects,
+    pub self_redirects: Mutex<SelfRedirects>,
     pub slow_log: SlowLog,
     pub latency_monitor: LatencyMonitor,
     pub acl_log: AclLog,
@@ -145,7 +147,7 @@ impl Node {
             outbox: Outbox::default(),
             running_scripts: RunningScripts::default(),
             topology_replies: TopologyReplies::default(),
-            self_redirects: SelfRedirects::default(),
+            self_redirects: Mutex::default(),
             slow_log: SlowLog::default(),
             latency_monitor: LatencyMonitor::default(),
             acl_log: AclLog::default(),

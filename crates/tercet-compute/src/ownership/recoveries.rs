@@ -1,4 +1,4 @@
-//! When each slot last recovered from a failure, for [`tercet_pipeline::RetryWindow`].
+//! When each slot last recovered from a failure or was handed over, which decides about its next writes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind::ConnectionRefused;
@@ -8,10 +8,12 @@ use std::time::Duration;
 use crossbeam_utils::atomic::AtomicCell;
 use tercet_cluster::{Owner, Topology};
 use tercet_log::writer::Claim;
-use tercet_log::{Incarnation, SLOT_COUNT, Slot, SlotRange, Time};
-use tercet_pipeline::SlotRecovery;
+use tercet_log::{Incarnation, NodeId, SLOT_COUNT, Slot, SlotRange, Time};
+use tercet_pipeline::{Handoff, SlotRecovery};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
+
+use crate::replication::read_time;
 
 const NEVER: Time = Time(0);
 const ONGOING: Time = Time(u64::MAX);
@@ -22,6 +24,9 @@ struct RecoveryTimes {
     takeover_time: AtomicCell<Time>,
     follows_silence: AtomicCell<bool>,
     outage_end: AtomicCell<Time>,
+    /// When this node last claimed the slot, if another had released it.
+    handoff_time: AtomicCell<Time>,
+    handoff_source: AtomicCell<u32>,
 }
 
 pub(crate) struct Recoveries(Box<[RecoveryTimes]>);
@@ -47,7 +52,6 @@ impl Recoveries {
             |cell: &AtomicCell<Time>| Some(cell.load().min(now)).filter(|&time| time != NEVER);
         SlotRecovery {
             takeover_time: load(&times.takeover_time),
-
             outage_end: load(&times.outage_end),
         }
     }
@@ -55,6 +59,13 @@ impl Recoveries {
     #[inline]
     pub fn get_takeover_time(&self, slot: Slot) -> Option<Time> {
         Some(self.get_times(slot).takeover_time.load()).filter(|&time| time != NEVER)
+    }
+
+    #[inline]
+    pub fn find_handoff(&self, slot: Slot) -> Option<Handoff> {
+        let times = self.get_times(slot);
+        let time = Some(times.handoff_time.load()).filter(|&time| time != NEVER)?;
+        Some(Handoff { source: NodeId(times.handoff_source.load()), time })
     }
 
     #[inline]
@@ -175,10 +186,17 @@ impl TakeoverRecorder {
     /// A claim is a takeover if another process has served the slot, and has not released it.
     pub fn handle_claim(&mut self, claim: &Claim) {
         for (range, placement) in self.topology.slots.iter_range(claim.slots) {
-            if claim.released_epoch.is_none()
-                && placement.advertised_owner.is_some_and(|owner| !self.is_own(owner))
-            {
+            let Some(source) = placement.advertised_owner.filter(|&owner| !self.is_own(owner))
+            else {
+                continue;
+            };
+            if claim.released_epoch.is_none() {
                 self.claimed_slots.extend(range.iter());
+            }
+            let handoff_time = claim.released_epoch.map_or(NEVER, |_| read_time());
+            for times in range.iter().map(|slot| self.recoveries.get_times(slot)) {
+                times.handoff_source.store(source.node.0);
+                times.handoff_time.store(handoff_time);
             }
         }
     }

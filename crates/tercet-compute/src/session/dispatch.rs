@@ -60,6 +60,7 @@ impl Batch {
         state: &mut SessionState,
         replies: &mut ReplyQueue,
         arguments: &[&[u8]],
+        later_input: &[u8],
     ) -> Dispatch {
         if arguments.is_empty() {
             return Dispatch::Completed;
@@ -68,7 +69,7 @@ impl Batch {
         state.has_pending_commits = replies.has_uncommitted_replies();
         state.pipeline.start_request();
         let (spec, error) = match resolve_command(arguments) {
-            Ok(spec) => match self.dispatch_command(state, replies, spec, arguments) {
+            Ok(spec) => match self.dispatch_command(state, replies, spec, arguments, later_input) {
                 Ok(dispatch) => return dispatch,
                 Err(error) => (Some(spec), error),
             },
@@ -87,6 +88,7 @@ impl Batch {
         replies: &mut ReplyQueue,
         spec: &'static CommandSpec,
         arguments: &[&[u8]],
+        later_input: &[u8],
     ) -> CommandResult<Dispatch> {
         use ServerCommand::*;
         if (matches!(spec.handler, Handler::Server(Info))
@@ -105,7 +107,10 @@ impl Batch {
             }
             _ => error,
         })?;
-        replies.order.start_request(state.pipeline.get_preceding_write(state.client.get_profile()));
+        if state.must_hold_write(spec, slot, later_input, self.arrival.monotonic) {
+            return Ok(Dispatch::Wait(WaitReason::Retry));
+        }
+        replies.order.start_request(state.pipeline.get_history(state.client.get_profile()));
         match (spec.handler, slot) {
             (Handler::Server(Multi), _)
                 if state.transaction.is_none() && self.can_execute_inline(state, false) =>

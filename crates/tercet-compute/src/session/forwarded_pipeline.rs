@@ -207,7 +207,7 @@ impl SessionState {
             is_resp3: self.protocol == Protocol::Resp3,
             hop_count: self.pipeline.get_hop_count() + 1,
             commands: commands.into(),
-            retry_window_ms: self.get_failover_retry().get_duration().as_millis() as u32,
+            retry_window_ms: self.get_failover_retry().duration.as_millis() as u32,
             has_typed_outcomes: format == OutcomeFormat::Typed,
         };
         let connection = &mut tunnel.connection;

@@ -7,7 +7,7 @@ use tercet_cluster::Placement;
 use tercet_commands::{Refusal, find_command};
 use tercet_log::{Slot, Time};
 use tercet_pipeline::{
-    ClientProfile, ConnectionState, Host, PipelineState, SlotObstacle, SlotRecovery,
+    ClientProfile, ConnectionState, Handoff, Host, PipelineState, SlotObstacle, SlotRecovery,
 };
 
 use super::{ReplyMode, SessionState};
@@ -120,12 +120,26 @@ impl Host for SessionHost<'_> {
         self.node.find_move(slot)
     }
 
+    fn make_self_redirect(&self, slot: Slot) -> Refusal {
+        make_self_redirect(self.node, slot)
+    }
+
     fn find_fallback_redirect(&self, slot: Slot) -> Option<Refusal> {
         find_fallback_redirect(self.node, slot)
     }
 
     fn is_target_down(&self, cause: &Refusal) -> bool {
         is_target_down(self.node, cause)
+    }
+
+    #[inline]
+    fn find_handoff(&self, slot: Slot) -> Option<Handoff> {
+        self.node.ownership.recoveries.find_handoff(slot)
+    }
+
+    #[inline]
+    fn get_takeover_time(&self, slot: Slot) -> Option<Time> {
+        self.node.ownership.recoveries.get_takeover_time(slot)
     }
 
     fn get_recovery(&self, slot: Slot, now: Time) -> SlotRecovery {
@@ -180,6 +194,11 @@ pub(super) fn find_obstacle(error: AdmissionError, holds_other_slot: bool) -> Op
         AdmissionError::Stalled => SlotObstacle::Stalled,
         AdmissionError::DiskFull => return None,
     })
+}
+
+pub(super) fn make_self_redirect(node: &Node, slot: Slot) -> Refusal {
+    let (host, port) = split_address(node.config.node.advertised_address());
+    Refusal::Moved { slot, host: host.into(), port }
 }
 
 /// Whether `cause` is a redirect that names a failed node.

@@ -25,7 +25,6 @@ mod refusals;
 mod replies;
 mod request_timer;
 mod reroute;
-mod retry_order;
 mod retry_window;
 mod self_redirect;
 mod state;
@@ -52,7 +51,6 @@ pub(crate) use self::refusals::find_command_scope;
 use self::replies::ReplyQueue;
 use self::request_timer::RequestTimer;
 use self::reroute::Reroute;
-use self::retry_order::ExpectedRetries;
 pub(crate) use self::state::{ReplyMode, SessionState};
 pub(crate) use self::transfer::DetachedSession;
 use crate::client_memory::UNCHARGED_BYTES;
@@ -135,8 +133,7 @@ impl Session {
         let client = node.clients.register(&node.config, &node.client_memory, endpoints, waker);
         worker.statistics.add(Total::AcceptedConnections, 1);
         let mut state = Box::new(SessionState::new(worker, client));
-        let reads = node.self_redirects.list_pending_reads(endpoints.remote.ip(), read_time());
-        state.expected_retries = ExpectedRetries::from_reads(reads);
+        state.expect_retries();
         Self::from_state(state)
     }
 
@@ -333,12 +330,17 @@ impl Session {
                 break BatchEnd::Waiting(WaitReason::Retry);
             }
             let mut length = request.length;
-            let dispatch = batch.dispatch(state, &mut self.replies, &request.arguments);
+            let dispatch = batch.dispatch(
+                state,
+                &mut self.replies,
+                &request.arguments,
+                &input[offset + length..],
+            );
             drop(request);
             match dispatch {
                 Dispatch::Completed => {}
                 Dispatch::Wait(reason) => {
-                    if reason == WaitReason::Owner {
+                    if matches!(reason, WaitReason::Owner | WaitReason::Retry) {
                         self.client.wake_after(RETRY_INTERVAL);
                     }
                     break BatchEnd::Waiting(reason);
@@ -612,6 +614,7 @@ impl Session {
             None => self.state.take().expect("no operation is running"),
         };
         state.release_publication(&mut self.replies);
+        state.end_self_redirects();
         state.release_registrations().await;
         self.worker.node.clients.unregister(self.client.id);
         self.worker.recycle_buffer(std::mem::take(&mut self.input));

@@ -1,13 +1,16 @@
-//! Refuses the writes that may be a library's retries after a slot's failure.
+//! Refuses the writes that may be a library's retries after a slot's failure, and holds those that could
+//! overtake an earlier one.
 
-use tercet_commands::{CommandResult, Handler, ServerCommand};
+use tercet_commands::{CommandResult, CommandSpec, Handler, ServerCommand};
 use tercet_log::{Slot, Time};
-use tercet_pipeline::{FailoverRetry, make_retry_window_error, marks_repeatable_script};
+use tercet_pipeline::{FailoverRetry, SlotScope, make_retry_window_error, marks_repeatable_script};
 
 use super::SessionState;
+use super::forward::iter_requests;
 use super::refusals::is_exec;
 use crate::owned_command::OwnedCommand;
 use crate::replication::read_time;
+use crate::slots::Access;
 
 impl SessionState {
     #[inline]
@@ -18,10 +21,35 @@ impl SessionState {
     /// Whether a write for `slot` may be a retry, and so must be neither executed nor forwarded.
     #[inline]
     pub(super) fn is_in_retry_window(&mut self, slot: Slot, arrival: Time) -> bool {
-        self.get_failover_retry() != FailoverRetry::Unguarded && {
+        self.get_failover_retry().is_guarded() && {
             let (pipeline, host) = self.borrow_pipeline();
             pipeline.is_in_retry_window(&host, slot, arrival, read_time())
         }
+    }
+
+    /// Whether the current request is a write that must be dispatched later.
+    #[inline]
+    pub(super) fn must_hold_write(
+        &mut self,
+        spec: &CommandSpec,
+        slot: Option<Slot>,
+        later_input: &[u8],
+        arrival: Time,
+    ) -> bool {
+        if !self.client.get_profile().may_hold_writes()
+            || !self.is_write_request(spec)
+            || (self.transaction.is_some() && !is_exec(spec))
+        {
+            return false;
+        }
+        let Some(SlotScope::One(slot)) = self.find_scope(spec, slot) else { return false };
+        let is_alone = || {
+            let reads = iter_requests(later_input)
+                .take_while(|request| Access::from_command(request.0) == Access::Read);
+            reads.map(|request| request.2).sum::<usize>() == later_input.len()
+        };
+        let (pipeline, host) = self.borrow_pipeline();
+        pipeline.must_hold_write(&host, slot, is_alone, arrival, read_time())
     }
 
     /// Call under the lock of `slot` for the `commands` of a write, which include its WATCH commands.

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec, Handler};
 use tercet_log::{Slot, Time};
-use tercet_pipeline::{Outcome, PipelineState, RedirectLoop, SlotScope, WatchHistory};
+use tercet_pipeline::{
+    Outcome, PipelineState, RedirectLoop, RedirectedConnection, SlotScope, WatchHistory,
+};
 use tercet_resp::Protocol;
 
 use super::memory_account::MemoryAccount;
 use super::reroute::Reroute;
-use super::retry_order::ExpectedRetries;
-use super::self_redirect::Replacement;
 use crate::acl::{Denial, User};
 use crate::clients::Client;
 use crate::clients::Origin;
@@ -88,9 +88,8 @@ pub(crate) struct SessionState<W = &'static Worker> {
     /// A tunnel has failed, so some requests that were consumed have no reply.
     pub(super) has_lost_replies: bool,
     pub(super) reroute: Reroute,
-    /// The last self-redirect, if it makes the client replace this connection.
-    pub(super) replacement: Option<Box<Replacement>>,
-    pub(super) expected_retries: Option<Box<ExpectedRetries>>,
+    /// Set around a self-redirect of this connection, or of one that it may replace.
+    pub(super) redirected: Option<Box<RedirectedConnection>>,
     pub(super) redirect_loop: RedirectLoop,
 }
 
@@ -140,8 +139,7 @@ impl SessionState {
             last_eval_time: Time(0),
             has_lost_replies: false,
             reroute: Reroute::default(),
-            replacement: None,
-            expected_retries: None,
+            redirected: None,
             redirect_loop: RedirectLoop::default(),
         };
         state.reset_user();

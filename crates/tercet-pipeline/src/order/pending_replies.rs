@@ -8,7 +8,7 @@ use tercet_commands::{CommandError, Refusal};
 use tercet_log::{Slot, Time};
 
 use super::{PrecedingWrite, SlotScope};
-use crate::{ClientProfile, Host, PipelineState, RefusalContext};
+use crate::{ClientProfile, Host, PipelineState, RefusalContext, RequestHistory};
 
 /// What a connection has executed behind its pending replies. Unlike [`PipelineState`], it belongs to
 /// the connection's output, which advances while a request waits.
@@ -24,7 +24,7 @@ pub struct PendingReplies {
     /// The scope of the running operation, unless it is a read, whose reply can still be replaced.
     running_scope: Option<SlotScope>,
     /// That of the current request.
-    preceding_write: PrecedingWrite,
+    history: RequestHistory,
     /// The refusals that have replaced replies. They must refuse the next requests.
     causes: BTreeMap<Slot, Refusal>,
     /// A write got UNKNOWNOUTCOME, which the [`PipelineState`] does not know yet.
@@ -37,8 +37,8 @@ pub struct PendingRequest {
     pub sequence_number: u64,
     slot: Slot,
     is_write: bool,
-    /// That write may have committed, and left the pending replies.
-    preceding_write: PrecedingWrite,
+    /// A preceding write may have committed, and left the pending replies.
+    history: RequestHistory,
 }
 
 /// One pass over the pending replies, in their order.
@@ -49,10 +49,10 @@ pub struct FailurePass {
 }
 
 impl PendingReplies {
-    /// Call for each admitted request, with [`PipelineState::get_preceding_write`].
+    /// Call for each admitted request, with [`PipelineState::get_history`].
     #[inline]
-    pub fn start_request(&mut self, preceding_write: PrecedingWrite) {
-        self.preceding_write = preceding_write;
+    pub fn start_request(&mut self, history: RequestHistory) {
+        self.history = history;
     }
 
     /// Call if the current request may wait before it executes. Until [`Self::finish_operation`], it
@@ -104,10 +104,10 @@ impl PendingReplies {
     /// Call if the reply of the current request waits for a commit or confirmation.
     #[inline]
     pub fn add_reply(&mut self, slot: Slot, is_write: bool) -> PendingRequest {
-        let (sequence_number, preceding_write) = (self.next_sequence_number, self.preceding_write);
+        let (sequence_number, history) = (self.next_sequence_number, self.history);
         self.next_sequence_number += 1;
         self.pending_read_count += usize::from(!is_write);
-        PendingRequest { sequence_number, slot, is_write, preceding_write }
+        PendingRequest { sequence_number, slot, is_write, history }
     }
 
     /// Call when the reply to `request` is released.
@@ -130,12 +130,12 @@ impl PendingReplies {
         is_target_down: impl FnOnce(&Refusal) -> bool,
     ) -> Option<CommandError> {
         let slot = request.slot;
-        let preceding_write = match pass.written_slot == Some(slot) {
-            true => PrecedingWrite::Adjacent,
-            false => request.preceding_write,
-        };
+        let mut history = request.history;
+        if pass.written_slot == Some(slot) {
+            history.preceding_write = PrecedingWrite::Adjacent;
+        }
         pass.written_slot =
-            (preceding_write != PrecedingWrite::None || request.is_write).then_some(slot);
+            (history.preceding_write != PrecedingWrite::None || request.is_write).then_some(slot);
         let error = match pass.causes.get(&slot) {
             Some(cause) => cause.clone().into(),
             None => self.limit_retries(profile, request, failure?),
@@ -146,7 +146,7 @@ impl PendingReplies {
         pass.causes.insert(slot, cause.clone());
         self.causes.insert(slot, cause.clone());
         let is_target_down = is_target_down(cause);
-        let context = RefusalContext { preceding_write, is_target_down, ..Default::default() };
+        let context = RefusalContext { history, is_target_down, ..Default::default() };
         Some(profile.choose_error(cause, context))
     }
 
@@ -199,6 +199,9 @@ impl PipelineState {
             self.record_unknown_outcome();
         }
         for (slot, cause) in std::mem::take(&mut replies.causes) {
+            if matches!(cause, Refusal::NoQuorum { .. }) {
+                self.record_outage(host, slot);
+            }
             // The retry of a write that changed nothing may change something.
             self.refusals.record_refused_write(&cause);
             self.refuse(host, Some(SlotScope::One(slot)), &cause, now);

@@ -216,7 +216,8 @@ impl PipelineEnd {
         if let Some(barrier) = self.barrier.as_mut().filter(|_| has_partial_request) {
             barrier.shrink_start = barrier.shrink_start.max(arrival);
             if state.refusals.must_withhold_redirect {
-                barrier.release_time = barrier.release_time.max(arrival + PARK_TIMEOUT);
+                let input_time = now.min(arrival + MAX_BARRIER_DURATION);
+                barrier.release_time = barrier.release_time.max(input_time + PARK_TIMEOUT);
             }
         }
         must_close

@@ -73,7 +73,7 @@ const CONFORMING: ClientProfile = ClientProfile {
     pipeline_retry: PipelineRetry::RefusedRequests,
     forwarding: None,
     self_redirect_retry: SelfRedirectRetry::Unsupported,
-    failover_retry: FailoverRetry::Unguarded,
+    failover_retry: FailoverRetry::UNGUARDED,
     transaction_retry_delay: Duration::ZERO,
     callers: Callers::Several,
     unconfirmed_error: UnconfirmedError::ClusterDown,
@@ -84,6 +84,7 @@ const CONFORMING: ClientProfile = ClientProfile {
     repeats_writes_after_cluster_down: false,
     reconnects_between_calls: false,
     leaves_silent_node: false,
+    overtakes_forwarded_writes: false,
     scatters_retries: false,
     stays_after_cluster_down: false,
     asks_same_node_for_map: false,
@@ -124,9 +125,9 @@ const FRED: ClientProfile = ClientProfile {
 
 const GLIDE: ClientProfile = ClientProfile {
     // It repeats no request that has timed out.
-    failover_retry: FailoverRetry::OnRandomNodes {
-        duration: PROMPT_RETRY_DURATION,
-        duration_after_silence: PROMPT_RETRY_DURATION,
+    failover_retry: FailoverRetry {
+        uses_random_nodes: true,
+        ..FailoverRetry::from_duration(PROMPT_RETRY_DURATION)
     },
     repeats_queued_commands_singly: true,
     // Its requests time out after 250 ms.
@@ -140,7 +141,7 @@ const GLIDE: ClientProfile = ClientProfile {
 
 const GO_REDIS: ClientProfile = ClientProfile {
     // It first tries to connect to the failed node, twice for 0.4 s.
-    failover_retry: FailoverRetry::Within(Duration::from_millis(1500)),
+    failover_retry: FailoverRetry::from_duration(Duration::from_millis(1500)),
     // It asks for maintenance pushes, but by default does not act on them.
     self_redirect_retry: SelfRedirectRetry::InOrder,
     callers: Callers::One,
@@ -158,7 +159,8 @@ const UNNAMED_GO_REDIS: ClientProfile =
 const IOREDIS: ClientProfile = ClientProfile {
     // Its retries await a reload of the map, which takes 1 s for each silent node that it asks. It
     // closes the connection to such a node, and repeats those requests, 2 s after that.
-    failover_retry: FailoverRetry::OnRandomNodes {
+    failover_retry: FailoverRetry {
+        uses_random_nodes: true,
         duration: PROMPT_RETRY_DURATION,
         duration_after_silence: Duration::from_millis(3500),
     },
@@ -224,6 +226,7 @@ const NODE_REDIS_WITH_PUSHES: ClientProfile = ClientProfile {
     // SMIGRATED moves them. `sunsubscribe` makes it destroy the commands in flight to a drained node.
     move_policy: MovePolicy::Keep,
     leaves_silent_node: true,
+    overtakes_forwarded_writes: true,
     ..NODE_REDIS
 };
 
@@ -247,8 +250,11 @@ const REDIS_RB_4: ClientProfile = ClientProfile {
 
 /// It follows a self-redirect, but stops all its requests if it then asks a silent node for the map.
 const REDIS_RS: ClientProfile = ClientProfile {
-    // Its retries are 1.28 s apart.
-    failover_retry: FailoverRetry::Within(Duration::from_millis(1500)),
+    // Its retries are 1.28 s apart. Those of a write to a silent node came 2.5 s after the failure.
+    failover_retry: FailoverRetry {
+        duration_after_silence: Duration::from_secs(3),
+        ..FailoverRetry::from_duration(Duration::from_millis(1500))
+    },
     routes_watch_separately: true,
     pipeline_retry: PipelineRetry::WholeAfterAnyRefusal,
     forwarding: Some(Policy::AfterWrite),
@@ -261,12 +267,13 @@ const REDIS_RS: ClientProfile = ClientProfile {
 const STACK_EXCHANGE: ClientProfile = ClientProfile {
     forwarding: Some(Policy::Transactions),
     leaves_silent_node: true,
+    overtakes_forwarded_writes: true,
     ..CONFORMING
 };
 
 const VALKEY_PY: ClientProfile = ClientProfile {
     // Its backoff, and its pause between two reloads of the map, reach 1 s each.
-    failover_retry: FailoverRetry::Within(Duration::from_millis(2500)),
+    failover_retry: FailoverRetry::from_duration(Duration::from_millis(2500)),
     // A transaction reloads the map only after every fifth failure, and the tenth can come after 5.3 s.
     transaction_retry_delay: Duration::from_secs(3),
     // It does so if MULTI and EXEC are commands of a plain pipeline.

@@ -117,6 +117,9 @@ pub struct ClientProfile {
     /// It learns of a takeover from other nodes while the former owner has its unanswered requests, and
     /// its callers can then write to the new owner.
     pub leaves_silent_node: bool,
+    /// It can learn of a planned move while the former owner forwards its writes, and its callers expect
+    /// their order without awaiting each reply.
+    pub overtakes_forwarded_writes: bool,
     /// After TRYAGAIN, or a MOVED that names a failed node, it sends each request to a random node.
     pub scatters_retries: bool,
     /// After CLUSTERDOWN it asks no other node for the map, and would stay in a partitioned zone.
@@ -147,6 +150,17 @@ pub struct ClientProfile {
 }
 
 impl ClientProfile {
+    /// If not, [`must_hold_write`](crate::PipelineState::must_hold_write) is always false.
+    #[inline]
+    pub fn may_hold_writes(&self) -> bool {
+        self.overtakes_forwarded_writes || self.failover_retry.uses_random_nodes
+    }
+
+    /// Whether a MOVED makes the connection's only caller repeat the requests for other slots too.
+    pub fn repeats_other_slots_after_redirect(&self) -> bool {
+        self.pipeline_retry == PipelineRetry::WholeAfterRedirect && self.callers != Callers::Several
+    }
+
     /// Whether the library cannot repeat only the refused part of a pipeline, whatever the error.
     pub fn repeats_whole_pipelines(&self) -> bool {
         use PipelineRetry::*;

@@ -1,7 +1,9 @@
-//! Guesses from a connection's history that its library has an outdated map, or has lost state with it.
+//! Makes a library reload its map, and guesses whether it has lost state with it.
 
 mod lost_watch;
 mod redirect_loop;
+mod self_redirect;
 
 pub use self::lost_watch::WatchHistory;
 pub use self::redirect_loop::RedirectLoop;
+pub use self::self_redirect::*;

@@ -1,6 +1,7 @@
 //! Decides whether a request for a slot that has moved is forwarded to its owner, or redirected.
 
 mod backlog;
+mod handoff_hold;
 mod move_reports;
 mod policy;
 
@@ -12,6 +13,8 @@ use tercet_log::{Slot, Time};
 
 pub use self::backlog::BACKLOG_DURATION;
 use self::backlog::Backlog;
+pub use self::handoff_hold::Handoff;
+pub(crate) use self::handoff_hold::{HANDOFF_HOLD_DURATION, HandoffHolds};
 use self::move_reports::SentReports;
 pub use self::move_reports::{MIN_REPORT_INTERVAL, ReportedSlots};
 pub use self::policy::Policy;

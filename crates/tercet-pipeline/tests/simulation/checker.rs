@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::client::Entry;
 use crate::cluster::Cluster;
-use crate::library::Library;
+use crate::library::RetryRule;
 use crate::request::{Command, Reply, Request};
+use crate::scenario::Scenario;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Violation {
@@ -14,6 +15,12 @@ pub enum Violation {
     Reordered(Request),
     /// It succeeded without taking effect, or the reverse.
     WrongOutcome(Request),
+    /// A transaction has executed without its WATCH, or its write without the transaction.
+    Unguarded(Request),
+    /// It failed in a scenario that allows no error.
+    Failed(Request),
+    /// The refusal of an earlier call has covered it, in a scenario that does not allow that.
+    StaleRefusal(Request),
     /// An application's retry loop would take its transient error for a permanent one.
     UndocumentedError(Request),
     /// Some request has no reply long after the last fault.
@@ -22,14 +29,16 @@ pub enum Violation {
     NoRecovery,
 }
 
-/// A read that a crash left without a reply can see later writes when it is repeated, so `has_crashes`
-/// allows that.
+/// `calls` must be in the order in which they were started.
 pub fn check_history(
+    scenario: Scenario,
     cluster: &Cluster,
-    pipelines: &[Vec<Entry>],
-    has_crashes: bool,
-    library: Library,
+    calls: &[Vec<Entry>],
 ) -> Result<(), Violation> {
+    if let Some(&request) = cluster.unguarded_transactions.first() {
+        return Err(Violation::Unguarded(request));
+    }
+    let library = scenario.library;
     let (mut executed_ids, mut last_writes) = (BTreeSet::new(), BTreeMap::new());
     let writes = cluster.slots.iter().flat_map(|slot| &slot.log);
     for &request in writes.clone().chain(cluster.messages.iter().map(|message| &message.0)) {
@@ -38,18 +47,26 @@ pub fn check_history(
         }
     }
     for &write in writes {
+        if write.command == Command::TornWrite {
+            return Err(Violation::Unguarded(write));
+        }
         if last_writes.insert((write.caller, write.slot), write.id) > Some(write.id) {
             return Err(Violation::Reordered(write));
         }
     }
-    // Each caller's pipelines are in the order of its requests.
     last_writes.clear();
-    for Entry { request, reply, was_unanswered, .. } in pipelines.iter().flatten() {
+    for (entry, entries) in
+        calls.iter().flat_map(|call| call.iter().map(move |entry| (entry, call)))
+    {
+        let Entry { request, reply, had_stale_refusal, .. } = entry;
+        // A call that is repeated after a closed connection can see, or follow, its own first attempt.
+        let was_unanswered = entries.iter().any(|entry| entry.was_unanswered);
+        let is_scattered = library.rule == RetryRule::EachOnRandomNode && entry.send_count > 1;
         let (request, reply) = (*request, reply.as_ref().unwrap());
         let last_write = last_writes.get(&(request.caller, request.slot)).copied();
         let is_in_order = match (request.command, reply) {
             (Command::Read | Command::LargeRead, &Reply::Success(value)) => {
-                value >= last_write && (has_crashes || value < Some(request.id))
+                value >= last_write && (was_unanswered || is_scattered || value < Some(request.id))
             }
             (Command::Publish, Reply::Success(_)) => {
                 let message = cluster.messages.iter().find(|message| message.0 == request).unwrap();
@@ -63,8 +80,14 @@ pub fn check_history(
         if matches!(reply, Reply::Error(error) if !library.is_documented(&error.to_string())) {
             return Err(Violation::UndocumentedError(request));
         }
-        let is_successful = matches!(reply, Reply::Success(_));
-        let is_known = is_successful || !(*was_unanswered || reply.has_unknown_outcome());
+        let is_successful = reply.is_success();
+        if !is_successful && !scenario.allows_errors {
+            return Err(Violation::Failed(request));
+        }
+        if *had_stale_refusal && !scenario.allows_stale_refusals {
+            return Err(Violation::StaleRefusal(request));
+        }
+        let is_known = is_successful || !(was_unanswered || reply.has_unknown_outcome());
         if request.is_write() && is_known && is_successful != executed_ids.contains(&request.id) {
             return Err(Violation::WrongOutcome(request));
         }

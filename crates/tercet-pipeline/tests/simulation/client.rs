@@ -1,20 +1,23 @@
-//! A client whose callers each send one pipeline after another, and its connections.
+//! A client library, with its callers and connections.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tercet_log::Time;
 
-use crate::Scenario;
 use crate::cluster::{Cluster, NODE_COUNT, NodeIndex, SLOT_COUNT};
-use crate::library::{RetryRule, Span};
-use crate::request::{Command, Output, Reply, Request, RequestId};
-use crate::session::{Coverage, Session};
+use crate::library::{LETTUCE_6, Notification, RetryRule, Span};
+use crate::request::{Input, Output, Reply, Request, RequestId};
+use crate::scenario::Scenario;
+use crate::session::Session;
+use crate::workload::Callers;
 
 const LATENCY: Duration = Duration::from_millis(1);
-const CALLER_COUNT: usize = 2;
+const NOTIFICATION_DELAY: Duration = Duration::from_millis(20);
+/// ioredis closes the connection to a silent node this long after it has left the map.
+const DISCONNECT_DELAY: Duration = Duration::from_secs(2);
 const MAX_SEND_COUNT: usize = 5;
 const MAX_SCATTERED_SEND_COUNT: usize = 16;
 const SCATTER_DELAY: Duration = Duration::from_millis(100);
@@ -28,237 +31,294 @@ pub struct Entry {
     /// The same for the requests that were sent together.
     pub attempt_number: usize,
     pub send_count: usize,
+    pub send_time: Time,
     /// Some attempt had no reply, so a later error does not prove that it took no effect.
     pub was_unanswered: bool,
+    /// It was refused although no fault had been active since it was sent.
+    pub had_stale_refusal: bool,
 }
 
-#[derive(Default)]
-struct Caller {
+/// A command or pipeline, until the application has its result.
+struct Call {
     entries: Vec<Entry>,
     attempt_count: usize,
+    /// The indexes of the entries that are sent at `send_time`.
     retries: Vec<usize>,
-    /// It sends `retries`, or a new pipeline, at this time.
     send_time: Time,
+    /// Set if it must use this node's connection.
+    node: Option<NodeIndex>,
 }
 
 struct Connection {
     session: Session,
     /// With the times of their arrival.
-    requests: VecDeque<(Time, Request)>,
+    inputs: VecDeque<(Time, Input)>,
     outputs: VecDeque<(Time, Output)>,
     unanswered_requests: VecDeque<Request>,
+    close_time: Option<Time>,
 }
+
+/// A caller, which is 0 if they share their connections, and a node.
+type ConnectionKey = (usize, NodeIndex);
 
 pub struct Client {
     scenario: Scenario,
-    callers: [Caller; CALLER_COUNT],
-    /// One for each node, and unless they are shared, for each caller.
-    connections: [Option<Connection>; NODE_COUNT * CALLER_COUNT],
+    callers: Callers,
+    /// By the ID of their first request.
+    calls: BTreeMap<RequestId, Call>,
+    connections: BTreeMap<ConnectionKey, Connection>,
     owners: Vec<NodeIndex>,
-    next_id: RequestId,
+    known_version: u64,
     /// Requests that are sent to a random node at these times.
     scattered_retries: VecDeque<(Time, Request)>,
-    /// The pipelines as the application has seen them.
-    pub finished_pipelines: Vec<Vec<Entry>>,
-    pub trace: Option<Vec<String>>,
+    /// The calls as the application has seen them.
+    pub finished_calls: Vec<Vec<Entry>>,
 }
 
 impl Client {
     pub fn new(scenario: Scenario, cluster: &Cluster) -> Self {
         Self {
             scenario,
-            callers: Default::default(),
-            connections: Default::default(),
+            callers: Callers::new(scenario),
+            calls: BTreeMap::new(),
+            connections: BTreeMap::new(),
             owners: (0..SLOT_COUNT).map(|slot| cluster.get_owner(slot)).collect(),
-            next_id: 0,
+            known_version: 0,
             scattered_retries: VecDeque::new(),
-            finished_pipelines: Vec::new(),
-            trace: None,
+            finished_calls: Vec::new(),
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.callers.iter().all(|caller| caller.entries.is_empty())
+        self.calls.is_empty()
     }
 
-    pub fn advance(&mut self, cluster: &mut Cluster, coverage: &mut Coverage, may_start: bool) {
+    pub fn advance(&mut self, cluster: &mut Cluster, may_start: bool) {
         let now = cluster.now;
-        for index in 0..self.connections.len() {
-            let Some(connection) = &mut self.connections[index] else { continue };
-            let has_arrived = |entry: &mut (Time, Request)| entry.0 <= now;
-            let received = std::iter::from_fn(|| connection.requests.pop_front_if(has_arrived));
-            let received = Vec::from_iter(received.map(|entry| entry.1));
-            let outputs = connection.session.run_turn(cluster, coverage, &received);
-            connection.outputs.extend(outputs.into_iter().map(|output| (now + LATENCY, output)));
-            while let Some(connection) = &mut self.connections[index]
-                && let Some((_, output)) = connection.outputs.pop_front_if(|entry| entry.0 <= now)
-            {
-                self.handle_output(cluster, index, output);
-            }
+        self.follow_notification(cluster);
+        for key in Vec::from_iter(self.connections.keys().copied()) {
+            self.advance_connection(cluster, key);
         }
         while let Some((_, request)) = self.scattered_retries.pop_front_if(|entry| entry.0 <= now) {
             // A map that is loaded after the takeover lacks the failed node.
-            let nodes =
-                (0..NODE_COUNT).filter(|&node| !(cluster.is_down(node) && cluster.is_healthy()));
+            let nodes = (0..NODE_COUNT)
+                .filter(|&node| !(cluster.has_failed(node) && cluster.are_slots_healthy()));
             let node = *Vec::from_iter(nodes).choose(&mut cluster.generator).unwrap();
-            self.send_request(now, node, request, Duration::ZERO);
+            self.send_request(cluster, node, request, Duration::ZERO, false);
         }
-        for index in 0..CALLER_COUNT {
-            let caller = &mut self.callers[index];
-            if now < caller.send_time {
-                continue;
-            }
-            if caller.entries.is_empty() && may_start {
-                self.start_pipeline(cluster, index);
-            }
-            let retries = std::mem::take(&mut self.callers[index].retries);
-            self.send_requests(cluster, index, &retries);
-        }
-    }
-
-    fn record_event(&mut self, now: Time, describe: impl FnOnce() -> String) {
-        if let Some(trace) = &mut self.trace {
-            trace.push(format!("{} {}", now.0 / 1_000_000, describe()));
-        }
-    }
-
-    fn start_pipeline(&mut self, cluster: &mut Cluster, caller: usize) {
-        use Command::*;
-        let generator = &mut cluster.generator;
-        let first_slot = generator.random_range(0..SLOT_COUNT);
-        let span =
-            if generator.random_bool(0.3) { Span::OneSlot } else { self.scenario.library.span };
-        let slots = Vec::from_iter((0..SLOT_COUNT).filter(|&slot| match span {
-            Span::OneSlot => slot == first_slot,
-            Span::OneNode => self.owners[usize::from(slot)] == self.owners[usize::from(first_slot)],
-            Span::AllNodes => true,
-        }));
-        let commands = [(Read, 8), (LargeRead, 3), (Write, 12), (BlockingWrite, 1)];
-        let mut commands = Vec::from_iter(
-            (0..generator.random_range(1..=6))
-                .map(|_| commands.choose_weighted(generator, |entry| entry.1).unwrap().0),
-        );
-        if span == Span::OneSlot && self.scenario.publishes && generator.random_bool(0.5) {
-            commands.push(Publish);
-        }
-        let entries = commands.into_iter().map(|command| {
-            self.next_id += 1;
-            let slot = *slots.choose(generator).unwrap();
-            let request = Request { id: self.next_id, caller, command, slot };
-            Entry {
+        while may_start
+            && let Some((requests, node)) = self.callers.start_call(cluster, &self.owners)
+        {
+            let make_entry = |request| Entry {
                 request,
                 reply: None,
                 node: 0,
                 attempt_number: 0,
                 send_count: 0,
+                send_time: now,
                 was_unanswered: false,
-            }
-        });
-        let entries = Vec::from_iter(entries);
-        let retries = (0..entries.len()).collect();
-        self.callers[caller] = Caller { entries, retries, ..Caller::default() };
-    }
-
-    /// Splits the requests into two segments at random, between which no other caller writes.
-    fn send_requests(&mut self, cluster: &mut Cluster, caller: usize, indexes: &[usize]) {
-        if indexes.is_empty() {
-            return;
-        }
-        let split_index = cluster.generator.random_range(1..=2 * indexes.len());
-        let gap = cluster.draw_time(self.scenario.max_gap_ms).duration_since(cluster.now);
-        self.callers[caller].attempt_count += 1;
-        let first_slot = self.callers[caller].entries[indexes[0]].request.slot;
-        let redirect = self.callers[caller]
-            .entries
-            .iter()
-            .find_map(|entry| entry.reply.as_ref()?.find_redirect());
-        for (position, &index) in indexes.iter().enumerate() {
-            let Caller { entries, attempt_count, .. } = &mut self.callers[caller];
-            let entry = &mut entries[index];
-            let own_redirect = entry.reply.take().and_then(|reply| reply.find_redirect());
-            entry.node = match (self.scenario.library.span, own_redirect, redirect) {
-                (Span::AllNodes, Some((_, node)), _) => node,
-                (Span::AllNodes, None, _) => self.owners[usize::from(entry.request.slot)],
-                (_, _, Some((_, node))) => node,
-                _ => self.owners[usize::from(first_slot)],
+                had_stale_refusal: false,
             };
-            (entry.attempt_number, entry.send_count) = (*attempt_count, entry.send_count + 1);
-            let (node, request) = (entry.node, entry.request);
-            let delay = if position == split_index { gap } else { Duration::ZERO };
-            self.send_request(cluster.now, node, request, delay);
+            let (id, retries) = (requests[0].id, (0..requests.len()).collect());
+            let entries = requests.into_iter().map(make_entry).collect();
+            self.calls
+                .insert(id, Call { entries, attempt_count: 0, retries, send_time: now, node });
+        }
+        let due_calls =
+            self.calls.iter().filter(|(_, call)| !call.retries.is_empty() && now >= call.send_time);
+        for id in Vec::from_iter(due_calls.map(|entry| *entry.0)) {
+            self.send_retries(cluster, id);
         }
     }
 
-    fn send_request(&mut self, now: Time, node: NodeIndex, request: Request, gap: Duration) {
-        let pool_index = if self.scenario.library.is_multiplexed { 0 } else { request.caller };
-        let connection =
-            self.connections[pool_index * NODE_COUNT + node].get_or_insert_with(|| Connection {
-                session: Session::new(self.scenario, node, now),
-                requests: VecDeque::new(),
-                outputs: VecDeque::new(),
-                unanswered_requests: VecDeque::new(),
-            });
-        let previous_arrival = connection.requests.back().map_or(now, |entry| entry.0);
-        let arrival = previous_arrival.max(now + LATENCY + gap);
-        connection.requests.push_back((arrival, request));
-        connection.unanswered_requests.push_back(request);
-        let delay = arrival.duration_since(now);
-        self.record_event(now, || format!("to node {node} in {delay:?}: {request:?}"));
-    }
-
-    fn handle_output(&mut self, cluster: &mut Cluster, index: usize, output: Output) {
-        self.record_event(cluster.now, || format!("from node {}: {output:?}", index % NODE_COUNT));
-        match output {
-            Output::Reply(request, reply) => {
-                let connection = self.connections[index].as_mut().unwrap();
-                assert_eq!(connection.unanswered_requests.pop_front(), Some(request));
-                self.handle_reply(cluster, request, reply);
-            }
-            Output::MoveReport(slot, node) => self.owners[usize::from(slot)] = node,
-            Output::Close => {
-                self.reload_map(cluster);
-                for request in self.connections[index].take().unwrap().unanswered_requests {
-                    self.handle_reply(cluster, request, Reply::Closed);
+    fn follow_notification(&mut self, cluster: &Cluster) {
+        let is_notified = match self.scenario.library.notification {
+            Notification::None => false,
+            Notification::Takeovers => (0..NODE_COUNT).any(|node| cluster.has_failed(node)),
+            Notification::AllMoves => true,
+        };
+        if is_notified
+            && cluster.topology_version > self.known_version
+            && cluster.now >= cluster.topology_time + NOTIFICATION_DELAY
+        {
+            self.reload_map(cluster);
+            for (&(_, node), connection) in &mut self.connections {
+                if cluster.is_paused(node)
+                    && self.scenario.library.rule == RetryRule::EachOnRandomNode
+                {
+                    connection.close_time.get_or_insert(cluster.now + DISCONNECT_DELAY);
                 }
             }
         }
     }
 
+    fn advance_connection(&mut self, cluster: &mut Cluster, key: ConnectionKey) {
+        let (now, node, connection) = (cluster.now, key.1, self.connections.get_mut(&key).unwrap());
+        if cluster.is_paused(node) {
+            let timeout_time = self.scenario.client_timeout.map(|timeout| now + timeout);
+            connection.close_time = connection.close_time.or(timeout_time);
+        } else {
+            let received =
+                std::iter::from_fn(|| connection.inputs.pop_front_if(|entry| entry.0 <= now));
+            let received = Vec::from_iter(received.map(|entry| entry.1));
+            let outputs = connection.session.run_turn(cluster, &received);
+            connection.outputs.extend(outputs.into_iter().map(|output| (now + LATENCY, output)));
+            connection.close_time = None;
+        }
+        let outputs =
+            std::iter::from_fn(|| connection.outputs.pop_front_if(|entry| entry.0 <= now));
+        let (mut replies, mut is_closed) =
+            (Vec::new(), connection.close_time.is_some_and(|time| now >= time));
+        for (_, output) in outputs {
+            cluster.add_trace(|| format!("from node {node}: {output:?}"));
+            match output {
+                Output::Reply(request, reply) => {
+                    assert_eq!(connection.unanswered_requests.pop_front(), Some(request));
+                    replies.push((request, reply));
+                }
+                Output::MoveReport(slot, node) => self.owners[usize::from(slot)] = node,
+                Output::Close => is_closed = true,
+            }
+        }
+        if self.scenario.library.rule == RetryRule::UnansweredBeforeRedirected
+            && replies.iter().any(|entry| entry.1.find_redirect().is_some())
+            && (0..SLOT_COUNT).all(|slot| cluster.get_owner(slot) != node)
+        {
+            for request in self.connections.remove(&key).unwrap().unanswered_requests {
+                self.send_request(
+                    cluster,
+                    cluster.get_owner(request.slot),
+                    request,
+                    Duration::ZERO,
+                    false,
+                );
+            }
+        }
+        for (request, reply) in replies {
+            self.handle_reply(cluster, request, reply);
+        }
+        if let Some(connection) = is_closed.then(|| self.connections.remove(&key)).flatten() {
+            self.reload_map(cluster);
+            self.callers.handle_close(key);
+            for request in connection.unanswered_requests {
+                self.handle_reply(cluster, request, Reply::Closed);
+            }
+        }
+    }
+
+    /// Splits the requests into two segments at random, between which no other caller writes.
+    fn send_retries(&mut self, cluster: &mut Cluster, id: RequestId) {
+        let call = self.calls.get_mut(&id).unwrap();
+        let indexes = std::mem::take(&mut call.retries);
+        let split_index = cluster.generator.random_range(1..=2 * indexes.len());
+        let is_inside_request = cluster.generator.random_bool(0.1);
+        let max_gap_ms = if is_inside_request { 200 } else { self.scenario.max_gap_ms };
+        let gap = cluster.draw_time(max_gap_ms).duration_since(cluster.now);
+        call.attempt_count += 1;
+        let first_slot = call.entries[indexes[0]].request.slot;
+        let redirect = call.entries.iter().find_map(|entry| entry.reply.as_ref()?.find_redirect());
+        let library = self.scenario.library;
+        let attempts = Vec::from_iter(indexes.into_iter().map(|index| {
+            let entry = &mut call.entries[index];
+            let reply = entry.reply.take();
+            let own_redirect = reply.as_ref().and_then(Reply::find_redirect);
+            entry.node = call.node.unwrap_or(match (library.span, own_redirect, redirect) {
+                (Span::AllNodes, Some((_, node)), _) => node,
+                (Span::AllNodes, None, _) => self.owners[usize::from(entry.request.slot)],
+                (_, _, Some((_, node))) => node,
+                _ => self.owners[usize::from(first_slot)],
+            });
+            (entry.attempt_number, entry.send_count) = (call.attempt_count, entry.send_count + 1);
+            entry.send_time = cluster.now;
+            (entry.node, library.make_retry(entry.request, reply.as_ref()))
+        }));
+        for (index, (node, request)) in attempts.into_iter().enumerate() {
+            let is_split = index == split_index;
+            let gap = if is_split { gap } else { Duration::ZERO };
+            self.send_request(cluster, node, request, gap, is_split && is_inside_request);
+        }
+    }
+
+    /// `gap` precedes the request, or if `is_fragmented`, its last bytes.
+    fn send_request(
+        &mut self,
+        cluster: &Cluster,
+        node: NodeIndex,
+        request: Request,
+        gap: Duration,
+        is_fragmented: bool,
+    ) {
+        let (now, key) = (cluster.now, (self.scenario.library.find_pool(request.caller), node));
+        let connection = self.connections.entry(key).or_insert_with(|| Connection {
+            session: Session::new(self.scenario, node, now),
+            inputs: VecDeque::new(),
+            outputs: VecDeque::new(),
+            unanswered_requests: VecDeque::new(),
+            close_time: None,
+        });
+        let previous_arrival = connection.inputs.back().map_or(now, |entry| entry.0);
+        if is_fragmented {
+            cluster.record_event("partial request");
+            connection.inputs.push_back((previous_arrival.max(now + LATENCY), Input::Fragment));
+        }
+        let arrival = previous_arrival.max(now + LATENCY + gap);
+        connection.inputs.push_back((arrival, Input::Request(request)));
+        connection.unanswered_requests.push_back(request);
+        let delay = arrival.duration_since(now);
+        cluster.add_trace(|| format!("to node {node} in {delay:?}, {is_fragmented}: {request:?}"));
+    }
+
     fn reload_map(&mut self, cluster: &Cluster) {
         self.owners = (0..SLOT_COUNT).map(|slot| cluster.get_owner(slot)).collect();
+        self.known_version = cluster.topology_version;
     }
 
     fn handle_reply(&mut self, cluster: &mut Cluster, request: Request, reply: Reply) {
-        let (rule, redirect) = (self.scenario.library.rule, reply.find_redirect());
+        let (library, redirect) = (self.scenario.library, reply.find_redirect());
         redirect.inspect(|&(slot, node)| self.owners[usize::from(slot)] = node);
-        let caller = &mut self.callers[request.caller];
-        let entry = caller.entries.iter_mut().find(|entry| entry.request == request).unwrap();
-        entry.was_unanswered |= reply == Reply::Closed;
-        let is_scattered =
-            rule == RetryRule::EachOnRandomNode && entry.send_count < MAX_SCATTERED_SEND_COUNT;
-        let follows_redirect =
-            is_scattered || (rule == RetryRule::EachRedirectAtOnce && entry.send_count == 1);
-        if let Some((_, node)) = redirect.filter(|_| follows_redirect) {
-            entry.send_count += 1;
-            return self.send_request(cluster.now, node, request, Duration::ZERO);
+        // Lettuce's adaptive refresh has a rate limit.
+        let is_self_redirect = redirect.is_some_and(|(slot, node)| cluster.get_owner(slot) != node);
+        if is_self_redirect
+            && library.label == LETTUCE_6.label
+            && cluster.generator.random_bool(0.5)
+        {
+            self.reload_map(cluster);
         }
-        if is_scattered && (reply == Reply::Closed || reply.has_code(&["TRYAGAIN", "CLUSTERDOWN"]))
+        let (&id, call) = self.calls.range_mut(..=request.id).next_back().unwrap();
+        let entry = &mut call.entries[request.id - id];
+        entry.was_unanswered |= reply == Reply::Closed;
+        entry.had_stale_refusal |= reply.has_code(&["TRYAGAIN", "CLUSTERDOWN", "BUSY"])
+            && entry.send_time > cluster.fault_time;
+        let may_retry = call.node.is_none();
+        let is_scattered = library.rule == RetryRule::EachOnRandomNode
+            && entry.send_count < MAX_SCATTERED_SEND_COUNT;
+        let follows_redirect = is_scattered || library.follows_redirect_at_once(entry.send_count);
+        let retry = library.make_retry(request, Some(&reply));
+        if let Some((_, node)) = redirect.filter(|_| may_retry && follows_redirect) {
+            (entry.send_count, entry.node) = (entry.send_count + 1, node);
+            return self.send_request(cluster, node, retry, Duration::ZERO, false);
+        }
+        if is_scattered
+            && may_retry
+            && (reply == Reply::Closed || reply.has_code(&["TRYAGAIN", "CLUSTERDOWN"]))
         {
             entry.send_count += 1;
-            return self.scattered_retries.push_back((cluster.now + SCATTER_DELAY, request));
+            return self.scattered_retries.push_back((cluster.now + SCATTER_DELAY, retry));
         }
         entry.reply = Some(reply);
-        if caller.entries.iter().any(|entry| entry.reply.is_none()) {
+        if call.entries.iter().any(|entry| entry.reply.is_none()) {
             return;
         }
-        caller.retries = rule.select_retries(&caller.entries);
-        if caller.retries.iter().any(|&index| caller.entries[index].send_count >= MAX_SEND_COUNT) {
-            caller.retries.clear();
-        }
-        if caller.retries.is_empty() {
-            self.finished_pipelines.push(std::mem::take(&mut caller.entries));
-        }
+        call.retries = library.rule.select_retries(&call.entries);
         let max_milliseconds = if cluster.generator.random_bool(0.6) { 0 } else { 120 };
-        caller.send_time = cluster.draw_time(max_milliseconds);
+        call.send_time = cluster.draw_time(max_milliseconds);
+        if call.retries.is_empty()
+            || !may_retry
+            || call.retries.iter().any(|&index| call.entries[index].send_count >= MAX_SEND_COUNT)
+        {
+            let call = self.calls.remove(&id).unwrap();
+            self.callers.finish_call(&call.entries, call.send_time);
+            self.finished_calls.push(call.entries);
+        }
     }
 }

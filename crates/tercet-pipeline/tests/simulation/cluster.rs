@@ -1,6 +1,6 @@
 //! Slots with their logs and owners, and the faults that interrupt them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
@@ -8,10 +8,12 @@ use std::time::Duration;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use tercet_commands::Refusal;
-use tercet_log::{Slot, Time};
-use tercet_pipeline::SlotObstacle;
+use tercet_log::{NodeId, Slot, Time};
+use tercet_pipeline::{BACKLOG_DURATION, Handoff, SlotObstacle};
 
+use crate::library::{Library, RetryRule};
 use crate::request::{Request, RequestId};
+use crate::scenario::Coverage;
 
 pub const NODE_COUNT: usize = 3;
 pub const SLOT_COUNT: Slot = 5;
@@ -22,6 +24,13 @@ const RESTART_DURATION: Duration = Duration::from_millis(1500);
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(700);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A stopping node exits once it has neither forwarded nor redirected for this long.
+const EXIT_DELAY: Duration = Duration::from_secs(1);
+const MAX_REDIRECT_DURATION: Duration = Duration::from_secs(7);
+const ONGOING: Time = Time(u64::MAX);
+
+/// Changes with each write to a slot, and when a node stops serving it.
+pub type SlotVersion = (usize, Time);
 
 pub type NodeIndex = usize;
 
@@ -36,6 +45,21 @@ pub enum Fault {
     LongScript,
     /// A node loses its connections and slots at once.
     Crash,
+    /// The same, but also of a node that has just forwarded a request, unlike `Crash` and `Pause`.
+    ForwarderCrash,
+    /// A node does nothing for some seconds, and is deposed. It keeps its connections.
+    Pause,
+    /// A node gets SIGTERM.
+    Stop,
+}
+
+/// No other fault starts during one of these.
+#[derive(Clone, Copy)]
+enum NodeFault {
+    Down { end: Time },
+    Paused { start: Time, end: Time },
+    Draining,
+    Stopping { start: Time },
 }
 
 /// The faults that close no connection.
@@ -49,7 +73,7 @@ pub enum CommitError {
 }
 
 /// The commit of a write, or the confirmation of a read.
-pub type Commit = Rc<RefCell<Option<Result<(), CommitError>>>>;
+pub type Commit = Rc<Cell<Option<Result<(), CommitError>>>>;
 
 struct PendingCommit {
     commit: Commit,
@@ -57,6 +81,12 @@ struct PendingCommit {
     start_time: Time,
     ready_time: Time,
     log_length: usize,
+}
+
+impl PendingCommit {
+    fn resolve(&self, result: Result<(), CommitError>) {
+        self.commit.set(self.commit.get().or(Some(result)));
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -86,8 +116,11 @@ pub struct SlotState {
     /// The owner in each node's map, and when that map gets the current one.
     known_owners: [(NodeIndex, Time); NODE_COUNT],
     pub departure_times: [Time; NODE_COUNT],
-    /// When it was last taken over from a crashed node.
-    pub recovery_time: Option<Time>,
+    pub service_start: Time,
+    pub handoff: Option<Handoff>,
+    pub takeover_time: Option<Time>,
+    pub follows_silence: bool,
+    pub outage_end: Cell<Option<Time>>,
 }
 
 pub struct Cluster {
@@ -98,8 +131,22 @@ pub struct Cluster {
     pub messages: Vec<(Request, BTreeSet<RequestId>)>,
     pub loss_times: [Time; NODE_COUNT],
     pub topology_version: u64,
-    /// With the time of its restart. No other fault starts until then.
-    crashed_node: Option<(NodeIndex, Time)>,
+    pub topology_time: Time,
+    /// Until then, each node may find requests that have waited in a pause.
+    pub backlog_ends: [Time; NODE_COUNT],
+    /// The transactions that have executed without their WATCH.
+    pub unguarded_transactions: Vec<Request>,
+    /// When a fault was last active, or a node had an old map.
+    pub fault_time: Time,
+    /// The nodes then wait for no slow fetch.
+    pub has_recent_takeover: bool,
+    pub events: RefCell<Coverage>,
+    pub prints_trace: bool,
+    node_fault: Option<(NodeIndex, NodeFault)>,
+    /// When each node has last forwarded a request, and redirected one.
+    use_times: [(Cell<Time>, Cell<Time>); NODE_COUNT],
+    /// Otherwise a fault that closes no connection opens no retry window, which would hide other errors.
+    has_scattered_retries: bool,
     /// Otherwise a read needs no confirmation while no write is pending.
     confirms_reads: bool,
 }
@@ -109,7 +156,7 @@ pub fn make_redirect(slot: Slot, node: NodeIndex) -> Refusal {
 }
 
 impl Cluster {
-    pub fn new(mut generator: ChaCha8Rng) -> Self {
+    pub fn new(mut generator: ChaCha8Rng, library: Library) -> Self {
         let slots = (0..usize::from(SLOT_COUNT)).map(|slot| SlotState {
             log: Vec::new(),
             committed_length: 0,
@@ -118,7 +165,11 @@ impl Cluster {
             owner: slot % 2,
             known_owners: [(slot % 2, Time(0)); NODE_COUNT],
             departure_times: [Time(0); NODE_COUNT],
-            recovery_time: None,
+            service_start: Time(0),
+            handoff: None,
+            takeover_time: None,
+            follows_silence: false,
+            outage_end: Cell::new(None),
         });
         Self {
             now: Time(0) + Duration::from_secs(100),
@@ -126,7 +177,16 @@ impl Cluster {
             messages: Vec::new(),
             loss_times: [Time(0); NODE_COUNT],
             topology_version: 0,
-            crashed_node: None,
+            topology_time: Time(0),
+            backlog_ends: [Time(0); NODE_COUNT],
+            unguarded_transactions: Vec::new(),
+            fault_time: Time(0),
+            has_recent_takeover: generator.random_bool(0.5),
+            events: RefCell::default(),
+            prints_trace: false,
+            node_fault: None,
+            use_times: Default::default(),
+            has_scattered_retries: library.rule == RetryRule::EachOnRandomNode,
             confirms_reads: generator.random_bool(0.8),
             generator,
         }
@@ -137,20 +197,61 @@ impl Cluster {
         self.now + Duration::from_millis(self.generator.random_range(0..=max_milliseconds))
     }
 
+    pub fn record_event(&self, event: &'static str) {
+        self.events.borrow_mut().insert(event);
+    }
+
+    pub fn record_forwarding(&self, node: NodeIndex) {
+        self.record_event("forwarding");
+        self.use_times[node].0.set(self.now);
+    }
+
+    pub fn record_redirect(&self, node: NodeIndex) {
+        self.use_times[node].1.set(self.now);
+    }
+
+    pub fn add_trace(&self, describe: impl FnOnce() -> String) {
+        if self.prints_trace {
+            println!("{} {}", self.now.0 / 1_000_000, describe());
+        }
+    }
+
     /// Applies `fault` to one healthy slot, or to all of its owner.
     pub fn start_fault(&mut self, fault: Fault) {
-        if self.crashed_node.is_some() || (fault == Fault::Crash && !self.is_healthy()) {
+        let (now, duration) = (self.now, self.generator.random_range(2000..4000));
+        let node_fault = match fault {
+            Fault::Crash | Fault::ForwarderCrash => {
+                Some(NodeFault::Down { end: now + RESTART_DURATION })
+            }
+            Fault::Pause => {
+                Some(NodeFault::Paused { start: now, end: now + Duration::from_millis(duration) })
+            }
+            Fault::Stop => Some(NodeFault::Draining),
+            _ => None,
+        };
+        if self.node_fault.is_some() || (node_fault.is_some() && !self.is_healthy()) {
             return;
         }
         let first_slot = self.generator.random_range(0..self.slots.len());
-        let (owner, is_node_wide) = (
-            self.slots[first_slot].owner,
-            self.generator.random_bool(0.5) || fault == Fault::Crash,
-        );
-        self.crashed_node = (fault == Fault::Crash).then_some((owner, self.now + RESTART_DURATION));
+        let owner = self.slots[first_slot].owner;
+        if matches!(fault, Fault::Crash | Fault::Pause)
+            && now < self.use_times[owner].0.get() + EXIT_DELAY
+        {
+            return;
+        }
+        let is_node_wide = self.generator.random_bool(0.5) || node_fault.is_some();
+        self.add_trace(|| {
+            format!("{fault:?} of node {owner}, slot {first_slot}, all: {is_node_wide}")
+        });
+        self.node_fault = node_fault.map(|node_fault| (owner, node_fault));
+        let fault = match fault {
+            Fault::Stop => Fault::Handoff,
+            Fault::ForwarderCrash => Fault::Crash,
+            fault => fault,
+        };
         let end = self.draw_time(match fault {
-            Fault::Handoff | Fault::Crash => 0,
-            Fault::Takeover | Fault::Eviction | Fault::LongScript => 600,
+            Fault::Handoff | Fault::Stop | Fault::Crash | Fault::ForwarderCrash => 0,
+            Fault::Takeover | Fault::Pause | Fault::Eviction | Fault::LongScript => 600,
             Fault::StorageOutage => 2500,
         });
         for (index, slot) in self.slots.iter_mut().enumerate() {
@@ -161,26 +262,84 @@ impl Cluster {
                 let min_offset = usize::from(fault != Fault::Takeover);
                 let successor =
                     (owner + self.generator.random_range(min_offset..NODE_COUNT)) % NODE_COUNT;
-                slot.phase = Phase::Faulty { fault, start: self.now, end, successor };
+                slot.phase = Phase::Faulty { fault, start: now, end, successor };
             }
         }
     }
 
+    fn find_node_fault(&self, node: NodeIndex) -> Option<NodeFault> {
+        self.node_fault.filter(|entry| entry.0 == node).map(|entry| entry.1)
+    }
+
     pub fn is_down(&self, node: NodeIndex) -> bool {
-        self.crashed_node.is_some_and(|crashed_node| crashed_node.0 == node)
+        matches!(self.find_node_fault(node), Some(NodeFault::Down { .. }))
+    }
+
+    pub fn is_paused(&self, node: NodeIndex) -> bool {
+        matches!(self.find_node_fault(node), Some(NodeFault::Paused { .. }))
+    }
+
+    pub fn has_failed(&self, node: NodeIndex) -> bool {
+        self.is_down(node) || self.is_paused(node)
+    }
+
+    pub fn is_stopping(&self, node: NodeIndex) -> bool {
+        matches!(self.find_node_fault(node), Some(NodeFault::Stopping { .. }))
+    }
+
+    pub fn is_leaving(&self, node: NodeIndex) -> bool {
+        self.find_node_fault(node).is_some() && !self.has_failed(node)
+    }
+
+    pub fn are_slots_healthy(&self) -> bool {
+        self.slots.iter().all(|slot| matches!(slot.phase, Phase::Healthy))
     }
 
     pub fn is_healthy(&self) -> bool {
-        self.slots.iter().all(|slot| matches!(slot.phase, Phase::Healthy))
+        let is_known =
+            |slot: &SlotState| slot.known_owners.iter().all(|entry| entry.0 == slot.owner);
+        self.are_slots_healthy() && self.node_fault.is_none() && self.slots.iter().all(is_known)
     }
 
     /// Advances by one millisecond.
     pub fn advance(&mut self) {
         self.now = self.now + Duration::from_millis(1);
-        self.crashed_node.take_if(|crashed_node| self.now >= crashed_node.1);
+        if !self.is_healthy() {
+            self.fault_time = self.now;
+        }
+        self.node_fault = (self.node_fault)
+            .and_then(|(node, fault)| Some((node, self.advance_node_fault(node, fault)?)));
         for index in 0..self.slots.len() {
             self.slots[index].resolve_commits(self.now);
             self.advance_phase(index);
+            let slot = &self.slots[index];
+            if matches!(slot.phase, Phase::Healthy) && slot.outage_end.get() == Some(ONGOING) {
+                slot.outage_end.set(Some(self.now));
+            }
+        }
+    }
+
+    fn advance_node_fault(&mut self, node: NodeIndex, fault: NodeFault) -> Option<NodeFault> {
+        let (now, (forwarding_time, redirect_time)) = (self.now, &self.use_times[node]);
+        match fault {
+            NodeFault::Down { end } if now >= end => None,
+            NodeFault::Paused { start, end } if now >= end => {
+                self.loss_times[node] = now;
+                self.backlog_ends[node] = now + now.duration_since(start) + BACKLOG_DURATION;
+                None
+            }
+            NodeFault::Draining if self.are_slots_healthy() => {
+                Some(NodeFault::Stopping { start: now })
+            }
+            NodeFault::Stopping { start }
+                if now > start.max(forwarding_time.get()) + EXIT_DELAY
+                    && now
+                        > (redirect_time.get() + EXIT_DELAY).min(start + MAX_REDIRECT_DURATION) =>
+            {
+                self.add_trace(|| format!("node {node} exits"));
+                Some(NodeFault::Down { end: now + RESTART_DURATION })
+            }
+            fault => Some(fault),
         }
     }
 
@@ -200,14 +359,17 @@ impl Cluster {
                 let end = self.draw_time(max_milliseconds);
                 self.slots[index].phase = Phase::Unowned { is_planned: true, end, successor };
             }
-            Phase::Faulty { fault: Fault::Takeover | Fault::Crash, end, successor, .. }
-                if now >= end =>
-            {
+            Phase::Faulty {
+                fault: Fault::Takeover | Fault::Crash | Fault::Pause,
+                end,
+                successor,
+                ..
+            } if now >= end => {
                 slot.log
                     .truncate(self.generator.random_range(slot.committed_length..=slot.log.len()));
                 slot.committed_length = slot.log.len();
                 for pending in slot.pending_commits.drain(..) {
-                    pending.commit.borrow_mut().get_or_insert(Err(CommitError::Fenced));
+                    pending.resolve(Err(CommitError::Fenced));
                 }
                 (slot.departure_times[owner], self.loss_times[owner]) = (now, now);
                 // The former owner can learn its successor before or after its commits fail.
@@ -217,10 +379,16 @@ impl Cluster {
                 self.advance_phase(index);
             }
             Phase::Faulty { end, .. } if now >= end => slot.phase = Phase::Healthy,
-            Phase::Unowned { end, successor, .. } if now >= end => {
-                (slot.phase, slot.owner) = (Phase::Healthy, successor);
-                slot.recovery_time = self.crashed_node.map(|_| now);
-                self.topology_version += 1;
+            Phase::Unowned { is_planned, end, successor } if now >= end => {
+                (slot.phase, slot.owner, slot.service_start) = (Phase::Healthy, successor, now);
+                let has_window = self.node_fault.is_some() || self.has_scattered_retries;
+                slot.takeover_time = (has_window && !is_planned).then_some(now);
+                slot.follows_silence =
+                    matches!(self.node_fault, Some((_, NodeFault::Paused { .. })));
+                slot.handoff =
+                    is_planned.then_some(Handoff { source: NodeId(owner as u32), time: now });
+                (self.topology_version, self.topology_time) = (self.topology_version + 1, now);
+                self.add_trace(|| format!("slot {index} has moved to node {successor}"));
                 for node in 0..NODE_COUNT {
                     let is_prompt = node == successor || self.generator.random_bool(0.5);
                     let update_time = self.draw_time(20);
@@ -232,8 +400,18 @@ impl Cluster {
         }
     }
 
-    fn get_slot(&self, slot: Slot) -> &SlotState {
+    pub fn get_slot(&self, slot: Slot) -> &SlotState {
         &self.slots[usize::from(slot)]
+    }
+
+    pub fn get_version(&self, node: NodeIndex, slot: Slot) -> SlotVersion {
+        (self.get_slot(slot).log.len(), self.get_slot(slot).departure_times[node])
+    }
+
+    pub fn begin_outage(&self, node: NodeIndex, slot: Slot) {
+        if self.has_scattered_retries && self.get_owner(slot) == node {
+            self.get_slot(slot).outage_end.set(Some(ONGOING));
+        }
     }
 
     pub fn get_owner(&self, slot: Slot) -> NodeIndex {
@@ -308,13 +486,14 @@ impl Cluster {
 impl SlotState {
     fn resolve_commits(&mut self, now: Time) {
         if let Phase::Faulty {
-            fault: Fault::Takeover | Fault::StorageOutage | Fault::Crash, ..
+            fault: Fault::Takeover | Fault::StorageOutage | Fault::Crash | Fault::Pause,
+            ..
         } = self.phase
         {
             for pending in &self.pending_commits {
                 let timeout = if pending.is_write { COMMIT_TIMEOUT } else { CONFIRMATION_TIMEOUT };
                 if now >= pending.start_time + timeout {
-                    pending.commit.borrow_mut().get_or_insert(Err(CommitError::TimedOut));
+                    pending.resolve(Err(CommitError::TimedOut));
                 }
             }
             return;
@@ -322,7 +501,7 @@ impl SlotState {
         while let Some(pending) =
             self.pending_commits.pop_front_if(|pending| now >= pending.ready_time)
         {
-            pending.commit.borrow_mut().get_or_insert(Ok(()));
+            pending.resolve(Ok(()));
             self.committed_length = pending.log_length;
         }
     }

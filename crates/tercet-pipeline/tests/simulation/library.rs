@@ -4,7 +4,7 @@
 use tercet_pipeline::{ClientIdentity, ClientProfile, Fingerprint};
 
 use crate::client::Entry;
-use crate::request::Reply;
+use crate::request::{Command, Reply, Request};
 
 const MOVED: &[&str] = &["MOVED"];
 const UNAVAILABLE: &[&str] = &["TRYAGAIN", "CLUSTERDOWN"];
@@ -20,13 +20,18 @@ pub enum RetryRule {
     EachRedirectAtOnce,
     /// The same, and each request without a reply or with CLUSTERDOWN after 100 ms, on a random node.
     EachOnRandomNode,
-    /// The redirected requests, and all requests of a node whose first reply says it is unavailable.
+    /// Each redirected request at once. If their node has no slots, it first closes that connection and
+    /// sends its unanswered requests.
+    UnansweredBeforeRedirected,
+    /// The redirected requests, and all requests of a node whose first reply says it is unavailable, or
+    /// whose connection has closed.
     NodeAfterFirstError,
     /// One request at a time after MOVED, TRYAGAIN or no reply. If the first error is then CLUSTERDOWN, all failed
     /// requests.
     SinglyThenFailed,
     /// The same, but then the whole pipeline.
     SinglyThenWhole,
+    /// Also after a closed connection.
     WholeAfterAnyRefusal,
     WholeAfterRedirect,
     /// The same, and also after a closed connection if it has no reply.
@@ -45,6 +50,14 @@ pub enum Span {
     AllNodes,
 }
 
+/// The changes of the slot map that the library learns of without a redirect, besides by SMIGRATED.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Notification {
+    None,
+    Takeovers,
+    AllMoves,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Library {
     /// The name and version that it sends, or a description in parentheses.
@@ -53,6 +66,12 @@ pub struct Library {
     pub span: Span,
     /// Whether its callers share their connections.
     pub is_multiplexed: bool,
+    pub notification: Notification,
+    pub has_transactions: bool,
+    /// Whether a transaction follows the slot map instead of its WATCH.
+    pub routes_each_command: bool,
+    /// Whether it repeats a queued command alone, if MULTI and EXEC are commands of a plain pipeline.
+    pub tears_transactions: bool,
 }
 
 const fn make_library(
@@ -61,38 +80,71 @@ const fn make_library(
     span: Span,
     is_multiplexed: bool,
 ) -> Library {
-    Library { label, rule, span, is_multiplexed }
+    Library {
+        label,
+        rule,
+        span,
+        is_multiplexed,
+        notification: Notification::None,
+        has_transactions: true,
+        routes_each_command: false,
+        tears_transactions: false,
+    }
 }
 
-pub const GO_REDIS: Library =
-    make_library("go-redis 9.24", RetryRule::NodeAfterFirstError, Span::AllNodes, false);
-pub const IOREDIS: Library =
-    make_library("ioredis 6.2", RetryRule::WholeIfErrorsAreEqual, Span::OneNode, true);
-pub const IOREDIS_COMMANDS: Library =
-    Library { rule: RetryRule::EachOnRandomNode, span: Span::AllNodes, ..IOREDIS };
-pub const GLIDE: Library = Library { label: "GlidePy 2.7", ..IOREDIS_COMMANDS };
+pub const FRED: Library =
+    make_library("(fred) 10", RetryRule::UnansweredBeforeRedirected, Span::AllNodes, true);
+pub const GO_REDIS: Library = Library {
+    tears_transactions: true,
+    ..make_library("go-redis 9.24", RetryRule::NodeAfterFirstError, Span::AllNodes, false)
+};
+pub const IOREDIS: Library = Library {
+    notification: Notification::Takeovers,
+    routes_each_command: true,
+    ..make_library("ioredis 6.2", RetryRule::WholeIfErrorsAreEqual, Span::OneNode, true)
+};
+pub const IOREDIS_COMMANDS: Library = Library {
+    rule: RetryRule::EachOnRandomNode,
+    span: Span::AllNodes,
+    tears_transactions: true,
+    ..IOREDIS
+};
+pub const GLIDE: Library =
+    Library { label: "GlidePy 2.7", notification: Notification::None, ..IOREDIS_COMMANDS };
 pub const JEDIS: Library = make_library("jedis 5.2", RetryRule::Nothing, Span::AllNodes, false);
-pub const LETTUCE_6: Library =
-    make_library("Lettuce 6.3", RetryRule::EachRedirectAtOnce, Span::AllNodes, true);
+pub const LETTUCE_6: Library = Library {
+    has_transactions: false,
+    ..make_library("Lettuce 6.3", RetryRule::EachRedirectAtOnce, Span::AllNodes, true)
+};
 pub const LETTUCE: Library = Library { label: "Lettuce 7.9", ..LETTUCE_6 };
 pub const NODE_REDIS_4: Library =
     make_library("node-redis 1.6", RetryRule::WholeAfterRedirect, Span::OneSlot, true);
-pub const NODE_REDIS: Library =
-    make_library("node-redis 6.4", RetryRule::Nothing, Span::OneSlot, true);
-pub const REDIS_PY: Library =
-    make_library("redis-py 8.2", RetryRule::SinglyThenFailed, Span::AllNodes, false);
+pub const NODE_REDIS: Library = Library {
+    notification: Notification::Takeovers,
+    ..make_library("node-redis 6.4", RetryRule::Nothing, Span::OneSlot, true)
+};
+pub const NODE_REDIS_COMMANDS: Library =
+    Library { rule: RetryRule::EachRedirectAtOnce, ..NODE_REDIS };
+pub const REDIS_PY: Library = Library {
+    tears_transactions: true,
+    ..make_library("redis-py 8.2", RetryRule::SinglyThenFailed, Span::AllNodes, false)
+};
 pub const REDIS_RB_4: Library =
-    make_library("(redis-rb) 4", RetryRule::WholeAfterRedirectOrClose, Span::OneSlot, false);
+    make_library("(redis-rb) 4", RetryRule::WholeAfterRedirectOrClose, Span::OneNode, false);
 pub const REDIS_RS: Library =
-    make_library("redis-rs 1.8", RetryRule::WholeAfterAnyRefusal, Span::OneSlot, true);
+    Library { label: "redis-rs 1.8", routes_each_command: true, ..UNKNOWN };
 pub const REDISSON: Library =
     make_library("(Redisson) 4", RetryRule::FailedAfterFirstError, Span::AllNodes, false);
 pub const RUEIDIS: Library =
     make_library("rueidis 1.0", RetryRule::RedirectsAndReads, Span::AllNodes, true);
-pub const STACK_EXCHANGE: Library = Library { label: "SE.Redis 2.8", ..LETTUCE_6 };
-pub const UNKNOWN: Library = Library { label: "unknown 1", ..REDIS_RS };
+pub const STACK_EXCHANGE: Library = Library {
+    notification: Notification::AllMoves,
+    ..make_library("SE.Redis 2.8", RetryRule::EachRedirectAtOnce, Span::AllNodes, true)
+};
+pub const UNKNOWN: Library =
+    make_library("unknown 1", RetryRule::WholeAfterAnyRefusal, Span::OneSlot, true);
 pub const VALKEY_PY: Library =
-    make_library("valkey-py 6.2", RetryRule::SinglyThenWhole, Span::AllNodes, false);
+    Library { label: "valkey-py 6.2", rule: RetryRule::SinglyThenWhole, ..REDIS_PY };
 
 impl Library {
     /// Whether an application that follows the documentation of each release handles `error`.
@@ -102,19 +154,43 @@ impl Library {
             .iter()
             .any(|code| error.contains(code))
             || (knows_partial_pipelines && error.ends_with("of its pipeline were executed"))
+            || (self.routes_each_command
+                && self.label != REDIS_RS.label
+                && error.starts_with("EXECABORT"))
+    }
+
+    /// The index of the connections that `caller` uses.
+    pub fn find_pool(&self, caller: usize) -> usize {
+        if self.is_multiplexed { 0 } else { caller }
+    }
+
+    /// Whether it repeats a redirected request before the other replies of its pipeline.
+    pub fn follows_redirect_at_once(&self, send_count: usize) -> bool {
+        let max_send_count = if self.label == STACK_EXCHANGE.label { 2 } else { 3 };
+        matches!(self.rule, RetryRule::EachRedirectAtOnce | RetryRule::UnansweredBeforeRedirected)
+            && send_count < max_send_count
+    }
+
+    /// What it sends when it repeats `request` after `reply`.
+    pub fn make_retry(&self, request: Request, reply: Option<&Reply>) -> Request {
+        match reply {
+            Some(Reply::Aborted(_)) if self.tears_transactions => {
+                Request { command: Command::TornWrite, ..request }
+            }
+            _ => request,
+        }
     }
 
     pub fn find_profile(&self) -> &'static ClientProfile {
         let (name, version) = self.label.split_once(' ').unwrap();
-        let is_lower_case = self.label == REDIS_RB_4.label;
         let identity = ClientIdentity {
             library_name: name.into(),
             library_version: version.into(),
             accepts_maintenance_pushes: self.label == NODE_REDIS.label,
-            fingerprint: if is_lower_case {
-                Fingerprint::LowerCaseCommands
-            } else {
-                Fingerprint::Unknown
+            fingerprint: match name {
+                "(redis-rb)" => Fingerprint::LowerCaseCommands,
+                "(fred)" => Fingerprint::ClientIdThenServerInfo,
+                _ => Fingerprint::Unknown,
             },
         };
         identity.find_profile()
@@ -123,6 +199,10 @@ impl Library {
 
 fn has_code(entry: &Entry, codes: &[&str]) -> bool {
     entry.reply.as_ref().is_some_and(|reply| reply.has_code(codes))
+}
+
+fn is_unanswered(entry: &Entry) -> bool {
+    entry.reply == Some(Reply::Closed)
 }
 
 fn has_failed(entry: &Entry) -> bool {
@@ -143,7 +223,10 @@ impl RetryRule {
             entries.filter(move |entry| Some(entry.attempt_number) == last_attempt)
         };
         match self {
-            Self::Nothing | Self::EachRedirectAtOnce | Self::EachOnRandomNode => Vec::new(),
+            Self::Nothing
+            | Self::EachRedirectAtOnce
+            | Self::EachOnRandomNode
+            | Self::UnansweredBeforeRedirected => Vec::new(),
             Self::RedirectsAndReads => select(&|entry| {
                 has_code(entry, MOVED)
                     || (!entry.request.is_write() && has_code(entry, UNAVAILABLE))
@@ -152,11 +235,12 @@ impl RetryRule {
                 let first_entry = list_node_entries(entry.node).next();
                 Some(entry.attempt_number) == last_attempt
                     && (has_code(entry, MOVED)
+                        || list_node_entries(entry.node).any(is_unanswered)
                         || first_entry.is_some_and(|first| has_code(first, UNAVAILABLE)))
             }),
             Self::SinglyThenFailed | Self::SinglyThenWhole => {
                 let is_retried = |entry: &Entry| {
-                    (has_code(entry, &["MOVED", "TRYAGAIN"]) || entry.reply == Some(Reply::Closed))
+                    (has_code(entry, &["MOVED", "TRYAGAIN"]) || is_unanswered(entry))
                         && entry.send_count < 4
                 };
                 match entries.iter().position(is_retried) {
@@ -165,10 +249,12 @@ impl RetryRule {
                     None => select(&|entry| self == Self::SinglyThenWhole || has_failed(entry)),
                 }
             }
-            Self::WholeAfterAnyRefusal => select(&|_| starts_with(RETRYABLE)),
+            Self::WholeAfterAnyRefusal => {
+                select(&|_| starts_with(RETRYABLE) || entries.iter().any(is_unanswered))
+            }
             Self::WholeAfterRedirect => select(&|_| starts_with(MOVED)),
             Self::WholeAfterRedirectOrClose => {
-                select(&|_| starts_with(MOVED) || entries[0].reply == Some(Reply::Closed))
+                select(&|_| starts_with(MOVED) || is_unanswered(&entries[0]))
             }
             Self::WholeIfErrorsAreEqual => {
                 let is_repeatable = |entry: &Entry| match has_failed(entry) {

@@ -1,169 +1,99 @@
 //! Runs a model client for each retry rule against the state machine, through random faults and gaps
 //! between segments. No request may be repeated, reordered or left without a reply.
 //!
-//! `TERCET_SEED_COUNT` sets the number of runs for each library. A failure prints its run's trace.
+//! `TERCET_SEED_COUNT` sets the number of runs for each scenario. A failure prints its run's trace.
 
 mod checker;
 mod client;
 mod cluster;
 mod library;
 mod request;
+mod scenario;
 mod session;
+mod workload;
 
 use std::time::Duration;
 
-use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha8Rng;
-use tercet_log::Time;
 use tercet_pipeline::{ClientProfile, FailoverRetry, PipelineRetry};
 
-use self::checker::{Violation, check_history};
-use self::client::Client;
-use self::cluster::{Cluster, Fault, SLOT_FAULTS};
+use self::checker::Violation;
+use self::cluster::Fault::{self, *};
+use self::cluster::SLOT_FAULTS;
 use self::library::*;
-use self::request::Reply;
-use self::session::Coverage;
+use self::scenario::{Coverage, Safeguard, Scenario};
+use self::workload::Workload::{self, *};
 
-const FAULT_DURATION: Duration = Duration::from_secs(3);
-/// After the last fault, every pipeline has had its replies, and then succeeds, within this time.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(15);
-const SUCCESSFUL_PIPELINE_COUNT: usize = 20;
+const CRASHES: &[Fault] = &[Crash, Handoff];
+const PAUSES: &[Fault] = &[Pause, Handoff];
 
-/// A call that the model session can leave out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Safeguard {
-    RefusalOfLaterRequests,
-    LaterExecutions,
-    LateRefusals,
-    ExecutedWrites,
-    CommittedWrites,
-    MessageOrder,
-    SegmentGap,
-    Wakeups,
+fn make_scenario(library: Library, workload: Workload, faults: &'static [Fault]) -> Scenario {
+    Scenario { workload, ..Scenario::new(library, faults) }
 }
 
-#[derive(Clone, Copy)]
-struct Scenario {
+fn make_single_fault_scenario(
     library: Library,
-    profile: ClientProfile,
+    workload: Workload,
     faults: &'static [Fault],
-    max_gap_ms: u64,
-    publishes: bool,
-    /// Set if the node has taken slots over recently, and so waits for no slow fetch.
-    takeover_time: Option<Time>,
-    removed_safeguard: Option<Safeguard>,
+) -> Scenario {
+    Scenario { max_fault_count: 1, ..make_scenario(library, workload, faults) }
 }
 
-impl Scenario {
-    fn new(library: Library) -> Self {
-        Self {
-            library,
-            profile: *library.find_profile(),
-            faults: &SLOT_FAULTS,
-            max_gap_ms: 40,
-            // Other libraries may share a connection, so their messages are published in any case.
-            publishes: [GO_REDIS.label, JEDIS.label].contains(&library.label),
-            takeover_time: None,
-            removed_safeguard: None,
+/// One handoff, in which the application must see no error.
+fn make_planned_scenario(library: Library) -> Scenario {
+    Scenario {
+        allows_errors: false,
+        ..make_single_fault_scenario(library, PlainPipelines, &[Handoff])
+    }
+}
+
+/// Each caller has its own connections, so its next call must not get the error of the previous one.
+fn make_refusal_end_scenario(library: Library) -> Scenario {
+    let scenario = make_scenario(library, PlainPipelines, &[LongScript, Eviction]);
+    Scenario { allows_stale_refusals: false, publishes: false, ..scenario }
+}
+
+fn list_scenarios(library: Library) -> Vec<Scenario> {
+    let mut fault_lists = vec![PAUSES, &[Stop]];
+    // These repeat a write after a closed connection, and have no retry window.
+    if ![REDIS_RB_4.label, UNKNOWN.label].contains(&library.label) {
+        fault_lists.push(CRASHES);
+    }
+    match library.rule {
+        // A handoff ends the retry window. GLIDE does not scatter its retries for an evicted key.
+        RetryRule::EachOnRandomNode if library.label == GLIDE.label => {
+            fault_lists.push(&[Takeover, StorageOutage, LongScript])
         }
-    }
-
-    fn run(
-        mut self,
-        seed: u64,
-        coverage: &mut Coverage,
-        trace: &mut Option<Vec<String>>,
-    ) -> Result<(), Violation> {
-        let mut cluster = Cluster::new(ChaCha8Rng::seed_from_u64(seed));
-        self.takeover_time = cluster.generator.random_bool(0.5).then_some(cluster.now);
-        let mut client = Client::new(self, &cluster);
-        client.trace = trace.take();
-        let result = self.run_client(&mut cluster, &mut client, coverage);
-        *trace = client.trace;
-        check_history(
-            &cluster,
-            &client.finished_pipelines,
-            self.faults.contains(&Fault::Crash),
-            self.library,
-        )
-        .and(result)
-    }
-
-    fn run_client(
-        &self,
-        cluster: &mut Cluster,
-        client: &mut Client,
-        coverage: &mut Coverage,
-    ) -> Result<(), Violation> {
-        let fault_end = cluster.now + FAULT_DURATION;
-        while cluster.now < fault_end || !cluster.is_healthy() {
-            if cluster.now < fault_end && cluster.generator.random_ratio(1, 300) {
-                let fault = *self.faults.choose(&mut cluster.generator).unwrap();
-                cluster.start_fault(fault);
-            }
-            cluster.advance();
-            client.advance(cluster, coverage, true);
+        RetryRule::EachOnRandomNode => {
+            fault_lists.push(&[Takeover, StorageOutage, LongScript, Eviction])
         }
-        let (deadline, start) = (cluster.now + RECOVERY_TIMEOUT, client.finished_pipelines.len());
-        let has_recovered = |client: &Client| {
-            let successes = client.finished_pipelines[start..].iter().rev().take_while(|entries| {
-                entries.iter().all(|entry| matches!(entry.reply, Some(Reply::Success(_))))
-            });
-            successes.count() >= SUCCESSFUL_PIPELINE_COUNT
-        };
-        let mut may_start = true;
-        while may_start || !client.is_idle() {
-            if cluster.now > deadline {
-                let is_stuck = !may_start
-                    || client.finished_pipelines.len() < start + SUCCESSFUL_PIPELINE_COUNT;
-                return Err(if is_stuck { Violation::Unanswered } else { Violation::NoRecovery });
-            }
-            cluster.advance();
-            client.advance(cluster, coverage, may_start);
-            may_start = may_start && !has_recovered(client);
-        }
-        Ok(())
+        _ => fault_lists.push(&SLOT_FAULTS),
     }
-
-    /// The first violation in `seed_count` runs, and its seed.
-    fn find_violation(self, seed_count: u64, coverage: &mut Coverage) -> Option<(u64, Violation)> {
-        (0..seed_count).find_map(|seed| Some((seed, self.run(seed, coverage, &mut None).err()?)))
+    let mut scenarios =
+        Vec::from_iter(fault_lists.iter().map(|faults| Scenario::new(library, faults)));
+    if library.has_transactions {
+        // With a second fault, the client can reload its map between WATCH and MULTI.
+        let max_fault_count = if library.routes_each_command { 1 } else { usize::MAX };
+        let faults = &[Handoff, Takeover, StorageOutage, Crash, Pause, Stop];
+        scenarios.push(Scenario { max_fault_count, ..make_scenario(library, Watches, faults) });
     }
-
-    /// Returns the kinds of events that the runs have met.
-    #[track_caller]
-    fn assert_no_violation(self) -> Coverage {
-        let seed_count =
-            std::env::var("TERCET_SEED_COUNT").map_or(200, |count| count.parse().unwrap());
-        let mut coverage = Coverage::new();
-        if let Some((seed, violation)) = self.find_violation(seed_count, &mut coverage) {
-            let mut trace = Some(Vec::new());
-            _ = self.run(seed, &mut coverage, &mut trace);
-            panic!(
-                "{}\n{}, seed {seed}: {violation:?}",
-                trace.unwrap().join("\n"),
-                self.library.label
-            );
-        }
-        coverage
-    }
-
-    #[track_caller]
-    fn expect_violation(self) -> Violation {
-        let (label, safeguard) = (self.library.label, self.removed_safeguard);
-        let violation = self.find_violation(2000, &mut Coverage::new());
-        violation.unwrap_or_else(|| panic!("{label} without {safeguard:?} has no violation")).1
-    }
+    // Jedis passes the MOVED of a transaction on.
+    scenarios.extend((library.label != JEDIS.label).then(|| make_planned_scenario(library)));
+    scenarios.extend((!library.is_multiplexed).then(|| make_refusal_end_scenario(library)));
+    scenarios
 }
 
 fn check_library(library: Library) {
-    let coverage = Scenario::new(library).assert_no_violation();
-    let errors = ["redirect", "no owner", "outage", "script", "failed fetch"];
+    let coverage = Coverage::from_iter(
+        list_scenarios(library).into_iter().flat_map(Scenario::assert_no_violation),
+    );
+    let errors = ["redirect", "no owner", "outage", "script", "failed fetch", "partial request"];
     for event in errors.into_iter().chain(["failed commit", "unconfirmed read", "fenced read"]) {
-        assert!(coverage.contains(event), "{} has met no {event}", library.label);
+        let is_exempt = (library.label, event) == (GLIDE.label, "failed fetch");
+        assert!(is_exempt || coverage.contains(event), "{} has met no {event}", library.label);
     }
-    assert_eq!(coverage.contains("forwarding"), library.find_profile().forwarding.is_some());
+    let profile = library.find_profile();
+    assert_eq!(coverage.contains("retry window"), profile.failover_retry.is_guarded());
+    assert!(profile.forwarding.is_none() || coverage.contains("forwarding"));
 }
 
 macro_rules! test_libraries {
@@ -176,8 +106,11 @@ macro_rules! test_libraries {
 }
 
 test_libraries! {
+    fred: FRED,
+    glide: GLIDE,
     go_redis: GO_REDIS,
     ioredis: IOREDIS,
+    ioredis_commands: IOREDIS_COMMANDS,
     jedis: JEDIS,
     lettuce: LETTUCE,
     lettuce_6: LETTUCE_6,
@@ -192,83 +125,156 @@ test_libraries! {
     valkey_py: VALKEY_PY,
 }
 
-fn make_crash_scenario(library: Library) -> Scenario {
-    Scenario { faults: &[Fault::Crash], publishes: false, ..Scenario::new(library) }
-}
-
 #[test]
-fn crash_repeats_no_write_of_a_library_that_resends_none() {
-    for library in [JEDIS, NODE_REDIS, RUEIDIS, STACK_EXCHANGE] {
-        make_crash_scenario(library).assert_no_violation();
+fn unawaited_writes_keep_their_order_through_failures() {
+    for library in [IOREDIS_COMMANDS, NODE_REDIS_COMMANDS, STACK_EXCHANGE] {
+        make_single_fault_scenario(library, UnawaitedWrites, &[Crash, Pause]).assert_no_violation();
     }
 }
 
 #[test]
-fn only_the_retry_window_keeps_resent_writes_from_executing_after_a_crash() {
-    for library in [GLIDE, IOREDIS_COMMANDS, REDIS_PY, VALKEY_PY] {
-        let mut scenario = make_crash_scenario(library);
-        scenario.assert_no_violation();
-        scenario.profile.failover_retry = FailoverRetry::Unguarded;
-        scenario.expect_violation();
+fn unawaited_writes_of_node_redis_keep_their_order_through_planned_moves() {
+    let scenario =
+        make_single_fault_scenario(NODE_REDIS_COMMANDS, UnawaitedWrites, &[Handoff, Stop]);
+    let coverage = Scenario { allows_errors: false, ..scenario }.assert_no_violation();
+    assert!(coverage.contains("held write"));
+}
+
+/// The rest of a pipeline that has had MOVED is not forwarded, however late it comes.
+#[test]
+fn long_gap_reorders_no_pipeline_in_one_handoff() {
+    for library in [IOREDIS, JEDIS, NODE_REDIS, REDIS_PY] {
+        let scenario = make_single_fault_scenario(library, Pipelines, &[Handoff]);
+        Scenario { max_gap_ms: 300, publishes: false, ..scenario }.assert_no_violation();
     }
 }
 
 #[test]
 fn removing_a_safeguard_causes_a_violation() {
     use Safeguard::*;
-    for (safeguard, library) in [
-        (RefusalOfLaterRequests, RUEIDIS),
-        (LaterExecutions, RUEIDIS),
-        (LateRefusals, RUEIDIS),
-        (ExecutedWrites, REDIS_RS),
-        (CommittedWrites, REDIS_RS),
-        (MessageOrder, GO_REDIS),
-        (SegmentGap, RUEIDIS),
-        (Wakeups, RUEIDIS),
+    let make_slot_scenario = |library| Scenario::new(library, &SLOT_FAULTS);
+    for (safeguard, scenario) in [
+        (RefusalOfLaterRequests, make_slot_scenario(RUEIDIS)),
+        (LaterExecutions, make_slot_scenario(RUEIDIS)),
+        (LateRefusals, make_slot_scenario(RUEIDIS)),
+        (ExecutedWrites, make_slot_scenario(REDIS_RS)),
+        (CommittedWrites, make_slot_scenario(REDIS_RS)),
+        (MessageOrder, make_slot_scenario(GO_REDIS)),
+        (SegmentGap, make_slot_scenario(RUEIDIS)),
+        (PartialRequests, make_slot_scenario(RUEIDIS)),
+        (Wakeups, make_slot_scenario(RUEIDIS)),
+        (LastByte, make_refusal_end_scenario(GO_REDIS)),
+        (Barrier, Scenario::new(FRED, &[Stop])),
+        (NullForWatch, make_single_fault_scenario(IOREDIS, Watches, &[Handoff])),
+        (TakeoverInTunnel, Scenario::new(IOREDIS_COMMANDS, CRASHES)),
     ] {
-        Scenario { removed_safeguard: Some(safeguard), ..Scenario::new(library) }
-            .expect_violation();
+        Scenario { removed_safeguard: Some(safeguard), ..scenario }.expect_violation();
     }
 }
 
 #[test]
 fn removing_a_behaviour_from_a_profile_causes_a_violation() {
     type Change = fn(&mut ClientProfile);
-    let changes: [(Library, Change); 6] = [
-        (GO_REDIS, |profile| profile.repeats_pipeline_after_first_error = false),
-        (REDIS_PY, |profile| profile.repeats_writes_after_cluster_down = false),
-        (VALKEY_PY, |profile| profile.repeats_writes_after_cluster_down = false),
-        (NODE_REDIS_4, |profile| profile.pipeline_retry = PipelineRetry::RefusedRequests),
-        (REDIS_RB_4, |profile| profile.pipeline_retry = PipelineRetry::RefusedRequests),
-        (REDIS_RS, |profile| profile.pipeline_retry = PipelineRetry::WholeAfterRedirect),
+    let unguard: Change = |profile| profile.failover_retry = FailoverRetry::UNGUARDED;
+    let make_slot_scenario = |library| Scenario::new(library, &SLOT_FAULTS);
+    let make_unawaited_scenario =
+        |library, faults| make_single_fault_scenario(library, UnawaitedWrites, faults);
+    let changes: [(Scenario, Change); _] = [
+        (make_slot_scenario(GO_REDIS), |profile| {
+            profile.repeats_pipeline_after_first_error = false
+        }),
+        (make_slot_scenario(REDIS_PY), |profile| profile.repeats_writes_after_cluster_down = false),
+        (make_slot_scenario(VALKEY_PY), |profile| {
+            profile.repeats_writes_after_cluster_down = false
+        }),
+        (make_slot_scenario(NODE_REDIS_4), |profile| {
+            profile.pipeline_retry = PipelineRetry::RefusedRequests
+        }),
+        (make_slot_scenario(REDIS_RB_4), |profile| {
+            profile.pipeline_retry = PipelineRetry::RefusedRequests
+        }),
+        (make_slot_scenario(REDIS_RS), |profile| {
+            profile.pipeline_retry = PipelineRetry::WholeAfterRedirect
+        }),
+        (Scenario::new(GO_REDIS, &[Handoff]), |profile| {
+            profile.repeats_queued_commands_singly = false
+        }),
+        (Scenario::new(FRED, &[Stop]), |profile| profile.reorders_on_first_redirect = false),
+        (make_single_fault_scenario(REDIS_RS, Watches, &[Pause]), |profile| {
+            profile.routes_watch_separately = false
+        }),
+        (make_unawaited_scenario(NODE_REDIS_COMMANDS, &[Pause]), |profile| {
+            profile.leaves_silent_node = false
+        }),
+        (make_unawaited_scenario(NODE_REDIS_COMMANDS, &[Handoff]), |profile| {
+            profile.overtakes_forwarded_writes = false
+        }),
+        (make_unawaited_scenario(IOREDIS_COMMANDS, &[Pause]), |profile| {
+            profile.failover_retry.duration_after_silence = Duration::from_millis(1)
+        }),
+        (make_planned_scenario(NODE_REDIS), |profile| profile.forwarding = None),
+        (make_planned_scenario(REDIS_RS), |profile| profile.forwarding = None),
     ];
-    for (library, change) in changes {
-        let mut scenario = Scenario::new(library);
+    let guarded_libraries = [GLIDE, GO_REDIS, IOREDIS_COMMANDS, REDIS_PY, REDIS_RS, VALKEY_PY];
+    let crashes = guarded_libraries.map(|library| (Scenario::new(library, &[Crash]), unguard));
+    for (mut scenario, change) in changes.into_iter().chain(crashes) {
         change(&mut scenario.profile);
         scenario.expect_violation();
     }
 }
 
-#[test]
-fn known_issue_long_gap_reorders_a_pipeline() {
-    let violation = Scenario { max_gap_ms: 300, ..Scenario::new(RUEIDIS) }.expect_violation();
+#[track_caller]
+fn expect_repeated_write(scenario: Scenario) {
+    let violation = scenario.expect_violation();
+    assert!(
+        matches!(violation, Violation::Repeated(_) | Violation::WrongOutcome(_)),
+        "{violation:?}"
+    );
+}
+
+#[track_caller]
+fn expect_reordered_request(scenario: Scenario) {
+    let violation = scenario.expect_violation();
     assert!(matches!(violation, Violation::Reordered(_)), "{violation:?}");
 }
 
 #[test]
-fn known_issue_redisson_repeats_a_write_of_unknown_outcome() {
-    let violation = Scenario::new(REDISSON).expect_violation();
-    assert!(
-        matches!(violation, Violation::Repeated(_) | Violation::WrongOutcome(_)),
-        "{violation:?}"
-    );
+fn known_issue_long_gap_reorders_a_pipeline() {
+    expect_reordered_request(Scenario { max_gap_ms: 300, ..Scenario::new(RUEIDIS, &SLOT_FAULTS) });
 }
 
 #[test]
-fn known_issue_redis_rb_repeats_a_write_behind_a_redirect_for_another_slot() {
-    let violation = Scenario::new(Library { span: Span::OneNode, ..REDIS_RB_4 }).expect_violation();
-    assert!(
-        matches!(violation, Violation::Repeated(_) | Violation::WrongOutcome(_)),
-        "{violation:?}"
-    );
+fn known_issue_handoff_reorders_unawaited_writes() {
+    for library in [IOREDIS_COMMANDS, STACK_EXCHANGE] {
+        expect_reordered_request(make_single_fault_scenario(library, UnawaitedWrites, &[Handoff]));
+    }
+}
+
+#[test]
+fn known_issue_redisson_repeats_a_write_of_unknown_outcome() {
+    expect_repeated_write(Scenario::new(REDISSON, &SLOT_FAULTS));
+}
+
+#[test]
+fn known_issue_node_redis_4_repeats_a_write_behind_a_redirect_for_another_slot() {
+    expect_repeated_write(Scenario::new(
+        Library { span: Span::OneNode, ..NODE_REDIS_4 },
+        &[Handoff],
+    ));
+}
+
+#[test]
+fn known_issue_crash_repeats_a_write_of_a_library_without_a_retry_window() {
+    expect_repeated_write(Scenario::new(REDIS_RB_4, &[Crash]));
+}
+
+#[test]
+fn known_issue_write_to_a_silent_node_is_repeated_after_the_retry_window() {
+    let client_timeout = Some(Duration::from_millis(1900));
+    expect_repeated_write(Scenario { client_timeout, ..Scenario::new(GO_REDIS, &[Pause]) });
+}
+
+#[test]
+fn known_issue_crash_of_a_forwarding_node_repeats_a_write() {
+    expect_repeated_write(Scenario::new(REDIS_RS, &[Handoff, ForwarderCrash]));
 }

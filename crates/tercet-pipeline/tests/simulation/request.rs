@@ -16,6 +16,15 @@ pub enum Command {
     Write,
     /// A write that is never forwarded.
     BlockingWrite,
+    Script,
+    /// MULTI, a write and EXEC.
+    Transaction,
+    /// The same after `Watch`.
+    WatchedTransaction,
+    /// The write of a transaction, which a library has repeated alone.
+    TornWrite,
+    Watch,
+    Unwatch,
     /// A message about the earlier writes to its slot, to whose owner it is sent.
     Publish,
 }
@@ -28,24 +37,47 @@ pub struct Request {
     pub slot: Slot,
 }
 
+pub fn find_spec(name: &str) -> &'static CommandSpec {
+    find_command(name.as_bytes()).unwrap()
+}
+
 impl Request {
     pub fn is_write(self) -> bool {
-        matches!(self.command, Command::Write | Command::BlockingWrite)
+        use Command::*;
+        !matches!(self.command, Read | LargeRead | Watch | Unwatch | Publish)
     }
 
+    pub fn is_transaction(self) -> bool {
+        matches!(self.command, Command::Transaction | Command::WatchedTransaction)
+    }
+
+    /// The slot of its first command.
     pub fn find_key_slot(self) -> Option<Slot> {
-        (self.command != Command::Publish).then_some(self.slot)
+        let has_key = !matches!(self.command, Command::Publish | Command::Unwatch);
+        (has_key && !self.is_transaction()).then_some(self.slot)
     }
 
+    /// That of its last command.
     pub fn get_spec(self) -> &'static CommandSpec {
-        let name = match self.command {
+        find_spec(match self.command {
             Command::Read | Command::LargeRead => "get",
-            Command::Write => "incr",
+            Command::Write | Command::TornWrite => "incr",
             Command::BlockingWrite => "blpop",
+            Command::Script => "eval",
+            Command::Transaction | Command::WatchedTransaction => "exec",
+            Command::Watch => "watch",
+            Command::Unwatch => "unwatch",
             Command::Publish => "publish",
-        };
-        find_command(name.as_bytes()).unwrap()
+        })
     }
+}
+
+/// What a segment of a connection ends with.
+#[derive(Clone, Copy, Debug)]
+pub enum Input {
+    Request(Request),
+    /// The first bytes of the next request.
+    Fragment,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,14 +85,27 @@ pub enum Reply {
     /// With the caller's latest write to the slot.
     Success(Option<RequestId>),
     Error(CommandError),
+    /// The error of a queued command, and then EXECABORT.
+    Aborted(CommandError),
+    /// EXEC has found a watch failed.
+    Null,
     /// The connection was closed without a reply.
     Closed,
 }
 
 impl Reply {
+    pub fn is_success(&self) -> bool {
+        matches!(self, Self::Success(_))
+    }
+
+    pub fn find_error(&self) -> Option<&CommandError> {
+        let (Self::Error(error) | Self::Aborted(error)) = self else { return None };
+        Some(error)
+    }
+
     /// A library sees only an error's text.
     pub fn has_code(&self, codes: &[&str]) -> bool {
-        let Self::Error(error) = self else { return false };
+        let Some(error) = self.find_error() else { return false };
         error.to_string().split(' ').next().is_some_and(|code| codes.contains(&code))
     }
 
@@ -70,7 +115,7 @@ impl Reply {
     }
 
     pub fn find_redirect(&self) -> Option<(Slot, NodeIndex)> {
-        let &Self::Error(CommandError::Refused(Refusal::Moved { slot, port, .. })) = self else {
+        let &Refusal::Moved { slot, port, .. } = self.find_error()?.get_refusal()? else {
             return None;
         };
         Some((slot, port.into()))

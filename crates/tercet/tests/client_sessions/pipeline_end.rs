@@ -446,7 +446,10 @@ fn fred_gets_no_redirect_while_a_slow_pipeline_arrives() {
     let mut client = connect_as_fred(&cluster);
     client.0.send_raw(b"INCR b\nINCR").unwrap();
     client.0.set_timeout(Duration::from_secs(2));
-    expect_known_failure(client.0.receive().map_or(Ok(()), |reply| Err(format!("{reply:?}"))));
+    let reply = client.0.receive();
+    assert!(reply.is_err(), "{reply:?}");
+    client.0.set_timeout(DEFAULT_TIMEOUT);
+    client.assert_replies(" b", "-MOVED... | -MOVED...");
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! Which writes are refused after a slot has recovered from a failure.
 //!
-//! The tests assert no duration. A connection that predates a takeover has its first write refused
-//! however late it comes.
+//! The tests assert no duration. A connection that predates a takeover has its first writes refused
+//! however late they come, if they are a transaction or several.
+
+use std::time::{Duration, Instant};
 
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_until};
 
@@ -46,7 +48,8 @@ fn only_writes_of_retrying_libraries_for_the_slots_of_a_takeover_are_refused() {
         select_clients(&cluster, clients)[0].assert_replies("INCRBY a 0", "0");
     }
     let [mut client, _] = select_clients(&cluster, scripts);
-    client.assert_replies("EVAL 'return redis.call(\"INCR\", KEYS[1])' 1 a", REFUSED);
+    let script = "EVAL 'return redis.call(\"INCR\", KEYS[1])' 1 a";
+    client.assert_replies(&format!("{script}\n{script}"), &format!("{REFUSED} | {REFUSED}"));
     // BullMQ's workers declare such a key.
     client.assert_replies(
         "EVAL 'return redis.call(\"INCR\", KEYS[1])' 2 {a}:active {a}:stalled",
@@ -64,6 +67,43 @@ fn only_writes_of_retrying_libraries_for_the_slots_of_a_takeover_are_refused() {
         .assert_replies(&format!("INCR a\nGET a\nINCR {own_key}"), &format!("{REFUSED} | '0' | 1"));
     client.wait_for_reply("SET a 5 GET", "\"0\"");
     client.assert_replies("INCR a", "6");
+}
+
+#[test]
+fn late_writes_of_an_old_connection_are_refused_only_if_they_may_have_been_scattered() {
+    let cluster = Cluster::start();
+    let clients = [(); 4].map(|()| connect_to_others(&cluster, "ioredis"));
+    kill_owner(&cluster);
+    let [mut reader, mut single, mut burst, mut transaction] = clients.map(|clients| {
+        let [client, _] = select_clients(&cluster, clients);
+        client
+    });
+    (0..8).for_each(|_| reader.assert_replies("GET a", "'0'"));
+    std::thread::sleep(Duration::from_secs(2));
+    wait_until("a new connection's write executes", DEFAULT_TIMEOUT, || {
+        let mut client = Client::connect_to_owner(&cluster, "a").set_library("ioredis", "6.2.0");
+        client.call("SET a 0").is_ok()
+    });
+    burst.assert_replies("INCR a\nINCR a", &format!("{REFUSED} | {REFUSED}"));
+    transaction.assert_replies("MULTI\nINCR a\nEXEC", &format!("+OK | +QUEUED | {REFUSED}"));
+    reader.assert_replies("INCR a\nINCR a", "1 | 2");
+    single.assert_replies("INCR a\nGET a", "3 | '3'");
+    (4..12).for_each(|count| single.assert_replies("INCR a", &count.to_string()));
+    single.assert_replies("INCR a\nINCR a", "12 | 13");
+}
+
+/// The former owner may still be forwarding an earlier write of the same client.
+#[test]
+fn first_write_after_a_handoff_is_held() {
+    let cluster = Cluster::start();
+    let clients = connect_to_others(&cluster, "SE.Redis");
+    let start = Instant::now();
+    drain_owner(&cluster, "a");
+    cluster.connect().call_until_success(["SET", "a", "0"]);
+    let ([mut client, _], send_time) = (select_clients(&cluster, clients), Instant::now());
+    client.assert_replies("INCR a", "1");
+    // An older handoff needs no hold.
+    assert!(send_time.elapsed() >= Duration::from_millis(20) || start.elapsed().as_secs() >= 10);
 }
 
 #[test]

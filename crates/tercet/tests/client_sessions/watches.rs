@@ -72,6 +72,17 @@ fn reads_between_watch_and_exec_are_not_redirected() {
 }
 
 #[test]
+fn read_between_watch_and_exec_that_cannot_be_forwarded_is_not_redirected_either() {
+    let cluster = Cluster::start();
+    let mut client = Client::connect_to_owner(&cluster, "k").set_library("ioredis", "6.2.0");
+    // A tunnel does not carry this setting.
+    client.assert_replies("CLIENT NO-TOUCH ON\nWATCH k", "+OK | +OK");
+    drain_owner(&cluster, "k");
+    client.assert_replies("GET k", "-UNKNOWNOUTCOME The command was not executed...");
+    client.assert_replies("WATCH k\nGET k", "-MOVED... | -MOVED...");
+}
+
+#[test]
 fn transaction_fails_if_its_client_has_reloaded_the_map_since_watch() {
     let cluster = Cluster::start();
     let connect = || Client::connect_to_owner(&cluster, "k").set_library("ioredis", "6.2.0");

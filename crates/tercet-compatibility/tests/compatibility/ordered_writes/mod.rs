@@ -122,9 +122,7 @@ fn writes_keep_their_order_through_pauses() {
     repeat_fault(|cluster, load, owner| {
         load.record_event(EventKind::Pause);
         cluster.pause(owner);
-        std::thread::sleep(Duration::from_secs(
-            std::env::var("PAUSE").map_or(5, |s| s.parse().unwrap()),
-        ));
+        std::thread::sleep(Duration::from_secs(5));
         cluster.resume(owner);
         load.wait_for_progress();
     });

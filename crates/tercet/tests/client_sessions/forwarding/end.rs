@@ -144,11 +144,10 @@ fn redis_rs_gets_no_redirect_in_a_pipeline_whose_refused_part_is_delayed() {
 fn redis_rb_executes_no_write_behind_a_redirect_for_another_slot() {
     let cluster = Cluster::start();
     let mut client = connect_as_redis_rb(&cluster);
-    client.assert_replies("incr b\nincr a", "-MOVED...");
-    expect_known_failure(match client.receive().as_integer() {
-        Some(_) => Err("the client repeats the executed write with its pipeline".into()),
-        None => Ok(()),
-    });
+    let redirect = format!("-MOVED 15495 {}", cluster.node(cluster.find_owner("a")).address);
+    client.assert_replies("incr b\nincr a", "-MOVED 3300...");
+    assert_eq!(format!("{:?}", client.receive()), redirect);
+    client.wait_for_reply("incr a", "1");
 }
 
 #[test]
