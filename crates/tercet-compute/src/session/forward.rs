@@ -260,6 +260,7 @@ impl Session {
                 let (slot, now) = (pipeline.get_first_slot(), read_time());
                 let (pipeline_state, host) = state.borrow_pipeline();
                 pipeline_state.record_forwarding(&host, slot, is_exec(spec), now);
+                self.pipeline_end.withhold_redirect(&state.pipeline, self.arrival.monotonic, now);
                 (state.arrival, state.operation_scope) = (self.arrival, None);
                 self.memory_account.set_operation_bytes(length);
                 self.operation = Some(pipeline.start(state));

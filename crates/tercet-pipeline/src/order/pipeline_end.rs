@@ -74,6 +74,7 @@ struct Barrier {
     last_arrival: Time,
     /// Replies are released then, even if the input has not been dispatched yet.
     release_time: Time,
+    withholds_redirect: bool,
 }
 
 impl Barrier {
@@ -81,6 +82,18 @@ impl Barrier {
     fn get_required_gap(&self, now: Time) -> Duration {
         let remaining = PARK_TIMEOUT.saturating_sub(now.duration_since(self.shrink_start));
         MAX_SEGMENT_GAP.min(remaining)
+    }
+
+    /// Call while requests remain, which may need the withheld redirect too.
+    fn await_later_redirects(&mut self, buffers: BufferState, now: Time) {
+        let deadline = match buffers.has_partial_request {
+            true => buffers.arrival + MAX_BARRIER_DURATION,
+            // The request that waits may be a blocking command.
+            false => self.start + PIPELINE_TIMEOUT,
+        };
+        if self.withholds_redirect {
+            self.release_time = self.release_time.max(now.min(deadline) + PARK_TIMEOUT);
+        }
     }
 
     /// A backlog that outlasted the previous attempt needs a longer one, once its replies are sent.
@@ -124,16 +137,22 @@ impl PipelineEnd {
     /// Starts a barrier if `state` has a redirect to withhold. Call before an operation takes `state`.
     #[inline]
     pub fn withhold_redirect(&mut self, state: &PipelineState, arrival: Time, now: Time) {
-        if state.refusals.must_withhold_redirect && self.barrier.is_none() {
-            self.prolong_barrier(arrival, now);
+        if state.refusals.must_withhold_redirect {
+            let arrival = self.barrier.as_ref().map_or(arrival, |barrier| barrier.last_arrival);
+            self.prolong_barrier(arrival, now).withholds_redirect = true;
             self.is_awaited = true;
         }
     }
 
     fn prolong_barrier(&mut self, arrival: Time, now: Time) -> &mut Barrier {
         let release_time = now + PARK_TIMEOUT;
-        let barrier =
-            Barrier { start: now, shrink_start: now, last_arrival: arrival, release_time };
+        let barrier = Barrier {
+            start: now,
+            shrink_start: now,
+            last_arrival: arrival,
+            release_time,
+            withholds_redirect: false,
+        };
         let barrier = self.barrier.get_or_insert(barrier);
         barrier.last_arrival = arrival;
         barrier
@@ -175,6 +194,11 @@ impl PipelineEnd {
             self.is_awaited =
                 state.awaits_pipeline_end() || self.barrier.is_some() || host.has_move_reports();
         }
+        if let Some(barrier) =
+            self.barrier.as_mut().filter(|_| buffers.has_input || is_operation_running)
+        {
+            barrier.await_later_redirects(buffers, now);
+        }
         if buffers.has_input_ended || buffers.is_reply_queue_full {
             actions.withheld_output = WithheldOutput::Nothing;
         } else if self.barrier.as_ref().is_some_and(|barrier| now < barrier.release_time) {
@@ -215,10 +239,6 @@ impl PipelineEnd {
         }
         if let Some(barrier) = self.barrier.as_mut().filter(|_| has_partial_request) {
             barrier.shrink_start = barrier.shrink_start.max(arrival);
-            if state.refusals.must_withhold_redirect {
-                let input_time = now.min(arrival + MAX_BARRIER_DURATION);
-                barrier.release_time = barrier.release_time.max(input_time + PARK_TIMEOUT);
-            }
         }
         must_close
     }

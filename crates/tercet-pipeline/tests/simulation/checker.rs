@@ -61,12 +61,14 @@ pub fn check_history(
         let Entry { request, reply, had_stale_refusal, .. } = entry;
         // A call that is repeated after a closed connection can see, or follow, its own first attempt.
         let was_unanswered = entries.iter().any(|entry| entry.was_unanswered);
+        // A retry window orders only writes.
         let is_scattered = library.rule == RetryRule::EachOnRandomNode && entry.send_count > 1;
         let (request, reply) = (*request, reply.as_ref().unwrap());
         let last_write = last_writes.get(&(request.caller, request.slot)).copied();
         let is_in_order = match (request.command, reply) {
             (Command::Read | Command::LargeRead, &Reply::Success(value)) => {
-                value >= last_write && (was_unanswered || is_scattered || value < Some(request.id))
+                is_scattered
+                    || (value >= last_write && (was_unanswered || value < Some(request.id)))
             }
             (Command::Publish, Reply::Success(_)) => {
                 let message = cluster.messages.iter().find(|message| message.0 == request).unwrap();

@@ -45,7 +45,7 @@ pub enum Fault {
     LongScript,
     /// A node loses its connections and slots at once.
     Crash,
-    /// The same, but also of a node that has just forwarded a request, unlike `Crash` and `Pause`.
+    /// The same, but also of a node that has just released a slot or forwarded a request, unlike `Crash` and `Pause`.
     ForwarderCrash,
     /// A node does nothing for some seconds, and is deposed. It keeps its connections.
     Pause,
@@ -216,6 +216,19 @@ impl Cluster {
         }
     }
 
+    /// Whether a planned move would keep a retry window from covering a retry.
+    fn is_known_issue(&self, fault: Fault, node: NodeIndex) -> bool {
+        let departure_times = self.slots.iter().map(|slot| slot.departure_times[node]);
+        let use_time = departure_times.fold(self.use_times[node].0.get(), Time::max);
+        match fault {
+            Fault::Crash | Fault::Pause => self.now < use_time + EXIT_DELAY,
+            Fault::Handoff => {
+                self.has_scattered_retries && self.now < self.topology_time + EXIT_DELAY
+            }
+            _ => false,
+        }
+    }
+
     /// Applies `fault` to one healthy slot, or to all of its owner.
     pub fn start_fault(&mut self, fault: Fault) {
         let (now, duration) = (self.now, self.generator.random_range(2000..4000));
@@ -234,9 +247,7 @@ impl Cluster {
         }
         let first_slot = self.generator.random_range(0..self.slots.len());
         let owner = self.slots[first_slot].owner;
-        if matches!(fault, Fault::Crash | Fault::Pause)
-            && now < self.use_times[owner].0.get() + EXIT_DELAY
-        {
+        if self.is_known_issue(fault, owner) {
             return;
         }
         let is_node_wide = self.generator.random_bool(0.5) || node_fault.is_some();

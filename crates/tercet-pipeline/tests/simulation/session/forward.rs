@@ -57,6 +57,7 @@ impl Session {
         let requests = VecDeque::from_iter([request].into_iter().chain(later_requests));
         drop(may_join);
         self.pipeline.record_forwarding(&host, slot, request.is_transaction(), now);
+        self.pipeline_end.withhold_redirect(&self.pipeline, self.arrival, now);
         cluster.record_forwarding(node);
         let profile = *ClientIdentity::default().find_profile();
         let mut owner = Box::new(Self::new(Scenario { profile, ..self.scenario }, owner, now));
