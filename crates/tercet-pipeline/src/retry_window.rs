@@ -331,7 +331,9 @@ mod tests {
     fn older_connection_has_one_window_from_its_first_write() {
         let writes = [5000, 5200, 5999, 6000, 9000].map(|time| (make_takeover(100), time));
         assert_eq!(collect_refused_times(SCATTERED, 0, writes), [5000, 5200, 5999]);
-        assert!(collect_refused_times(FailoverRetry::from_duration(DURATION), 0, writes).is_empty());
+        assert!(
+            collect_refused_times(FailoverRetry::from_duration(DURATION), 0, writes).is_empty()
+        );
     }
 
     #[test]
