@@ -128,8 +128,9 @@ struct Lease {
     is_granted_by: [bool; REPLICA_COUNT],
     /// The [`StorageClocks::get_revision`] from which `status.clock_offset` was computed.
     clock_revision: u64,
-    /// Of the reads that have requested a confirmation.
+    /// Of the commands that have requested a confirmation, and of the reads among them.
     last_arrival: Option<Time>,
+    last_read_arrival: Option<Time>,
     /// The local replica's clock from before `status.renewal`.
     baseline: Option<ClockSample>,
     /// The local replica's last answer sufficed as a confirmation.
@@ -182,6 +183,7 @@ impl LeaseHolder {
             is_granted_by: [false; REPLICA_COUNT],
             clock_revision: 0,
             last_arrival: None,
+            last_read_arrival: None,
             baseline: None,
             has_clock_agreement: false,
         };

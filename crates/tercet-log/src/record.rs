@@ -13,7 +13,7 @@ use crate::{Epoch, LogPosition, Lsn, SLOT_COUNT, Slot};
 
 const FORMAT_VERSION: u8 = 1;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RecordKind {
     /// The first record of an epoch. It has no payload.
     EpochStart = 0,
@@ -96,7 +96,7 @@ impl Record {
         let invalid = |field, value| Err(RecordError::InvalidField { field, value });
         let fixed = input.get(..Self::HEADER_LENGTH).ok_or(truncated(Self::HEADER_LENGTH))?;
         let length = read_length(fixed);
-        let expected = u32::from_le_bytes(read_array(fixed, 0));
+        let expected = Self::read_checksum(fixed);
         let actual = crc_fast::crc32_iscsi(input.get(4..length).ok_or(truncated(length))?);
         if actual != expected {
             return Err(RecordError::ChecksumMismatch { expected, actual });
@@ -116,6 +116,12 @@ impl Record {
         }
         let timestamp_ms = u64::from_le_bytes(read_array(fixed, 16));
         Ok((RecordHeader { slot, epoch, lsn, kind, timestamp_ms }, length))
+    }
+
+    /// The stored checksum of the record at the start of `encoded`.
+    #[inline]
+    pub(crate) fn read_checksum(encoded: &[u8]) -> u32 {
+        u32::from_le_bytes(read_array(encoded, 0))
     }
 
     /// Removes one record from the start of `input`, without copying.

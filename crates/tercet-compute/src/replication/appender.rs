@@ -1,6 +1,6 @@
 //! Drives the sans-IO writer with sockets and timers, and publishes its events.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
@@ -18,8 +18,9 @@ use tercet_log::writer::{
     Claim, Event, OutgoingNotice, ReplicaSetKey, SlotStatus, Writer, build_replica_set_key,
 };
 use tercet_log::{DiskMark, Epoch, NodeId, RecordHeader, SLOT_COUNT, Slot, SlotRange, Time};
-use tercet_net::{Connection, Receiver, Sender};
+use tercet_net::{Connection, Network, Receiver, Sender};
 use tercet_prefetch::{Lookahead, prefetch_for_write};
+use tercet_wire::ClusterVersion;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -33,6 +34,8 @@ use super::storage_time::STORAGE_CLOCKS;
 use super::{ClaimEvent, SlotLog, read_storage_time_ms, read_time};
 use crate::event_loops::EventLoops;
 
+/// From this version on, storage nodes accept [`WriterMessage::PackedAppend`].
+const PACKED_APPEND_VERSION: ClusterVersion = ClusterVersion(6);
 /// Bounds the time that an event loop spends on one link before it leaves the rest to its task.
 const MAX_DIRECT_MESSAGE_COUNT: usize = 4;
 /// The same for the task. A fast replica never fills the socket with a large record's fragments.
@@ -49,6 +52,7 @@ pub(super) struct Appender {
     event_loops: Arc<EventLoops>,
     flush_requested: CachePadded<Notify>,
     send_timer: Arc<SendTimer>,
+    network: Network,
 }
 
 /// Copies of figures of the [`State`], which event loops read without its lock.
@@ -64,6 +68,8 @@ struct State {
     spare_events: VecDeque<Event>,
     logs: Vec<Option<Arc<SlotLog>>>,
     links: BTreeMap<NodeId, LinkTask>,
+    /// The storage nodes in this node's zone.
+    local_nodes: BTreeSet<NodeId>,
     gates: BTreeMap<ReplicaSetKey, Arc<CapacityGate>>,
     scheduled_timeout: Time,
     commit_latencies: Vec<Duration>,
@@ -83,6 +89,7 @@ impl Appender {
         claim_events: mpsc::UnboundedSender<ClaimEvent>,
         event_loops: Arc<EventLoops>,
         send_timer: Arc<SendTimer>,
+        network: Network,
     ) -> Self {
         let state = State {
             writer: Writer::default(),
@@ -90,6 +97,7 @@ impl Appender {
             spare_events: VecDeque::new(),
             logs: vec![None; SLOT_COUNT],
             links: BTreeMap::new(),
+            local_nodes: BTreeSet::new(),
             gates: BTreeMap::new(),
             scheduled_timeout: Time(0),
             commit_latencies: Vec::new(),
@@ -107,6 +115,7 @@ impl Appender {
             event_loops,
             flush_requested,
             send_timer,
+            network,
         }
     }
 
@@ -269,7 +278,13 @@ impl Appender {
     }
 
     pub fn set_local(&self, node: NodeId, is_local: bool) {
-        self.state.lock().writer.set_local(node, is_local);
+        let local_nodes = &mut self.state.lock().local_nodes;
+        _ = if is_local { local_nodes.insert(node) } else { local_nodes.remove(&node) };
+    }
+
+    pub fn set_round_trips(&self, round_trips: &BTreeMap<NodeId, Duration>) {
+        let State { writer, links, .. } = &mut *self.state.lock();
+        links.keys().for_each(|node| writer.set_round_trip(*node, round_trips.get(node).copied()));
     }
 
     pub fn reserve_disk_space(&self, position: SlotProgress, length: usize) -> bool {
@@ -372,14 +387,21 @@ impl Appender {
             let open_sender = sender.as_mut().ok_or(io::ErrorKind::BrokenPipe)?;
             let mut result = ready!(pin!(open_sender.flush()).poll(&mut Context::from_waker(task)));
             if result.is_ok() {
-                let Some(message) = self.state.lock().writer.poll_message(node) else {
-                    return Poll::Pending;
-                };
+                let Some(message) = self.poll_message(node) else { return Poll::Pending };
                 result = open_sender.enqueue(&message);
             }
             result.inspect_err(|_| *sender = None)?;
         }
         Poll::Ready(Ok(()))
+    }
+
+    fn poll_message(&self, node: NodeId) -> Option<WriterMessage> {
+        let mut state = self.state.lock();
+        let (message, is_local) =
+            (state.writer.poll_message(node)?, state.local_nodes.contains(&node));
+        drop(state);
+        let is_packed = !is_local && self.network.get_cluster_version() >= PACKED_APPEND_VERSION;
+        Some(if is_packed { message.pack_records() } else { message })
     }
 
     async fn receive_messages(&self, mut receiver: Receiver, node: NodeId) -> io::Result<()> {

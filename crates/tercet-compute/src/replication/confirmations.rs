@@ -21,6 +21,7 @@ use tercet_wire::ClusterVersion;
 
 use super::leases::Leases;
 use super::send_timer::{MessageKind, SendTimer};
+use super::shared_lease::RequestKind;
 use super::{read_clocks, read_time};
 
 /// From this version on, storage nodes accept [`LeaseRequest::ConfirmationHello`].
@@ -78,11 +79,14 @@ impl Leases {
         let next_poll_time = {
             let state = &mut *self.state.lock();
             for (&id, lease) in &state.leases {
-                if let Some(arrival) = lease.find_unconfirmed_arrival() {
+                if let Some(arrival) = lease.find_unconfirmed_arrival(RequestKind::Read) {
                     state.holder.request_confirmation(id, arrival);
                 }
+                if let Some(arrival) = lease.find_unconfirmed_arrival(RequestKind::Write) {
+                    state.holder.request_write_confirmation(id, arrival);
+                }
             }
-            if let Some(arrival) = self.latest_lease.find_unconfirmed_arrival() {
+            if let Some(arrival) = self.latest_lease.find_unconfirmed_arrival(RequestKind::Read) {
                 state.holder.request_any_confirmation(arrival);
             }
             let now = read_clocks();

@@ -356,9 +356,7 @@ impl Leases {
             self.latest_lease.publish_status(&status, wakers);
         }
         let leases = state.leases.values().map(|lease| &**lease);
-        Ok(leases
-            .chain([&self.latest_lease])
-            .any(|lease| lease.find_unconfirmed_arrival().is_some()))
+        Ok(leases.chain([&self.latest_lease]).any(|lease| lease.has_unconfirmed_request()))
     }
 }
 

@@ -124,8 +124,12 @@ impl Replicator {
         let link_runtime = event_loops.get_link_runtime().clone();
         let (event_sender, event_receiver) = mpsc::unbounded_channel();
         let send_timer = Arc::new(SendTimer::new()?);
-        let appender =
-            Arc::new(Appender::new(event_sender, event_loops.clone(), send_timer.clone()));
+        let appender = Arc::new(Appender::new(
+            event_sender,
+            event_loops.clone(),
+            send_timer.clone(),
+            network.clone(),
+        ));
         link_runtime.spawn(appender.clone().forward_records());
         tokio::spawn(appender.clone().run_timer());
         let lease_runtime = spawn_runtime("leases")?;
@@ -260,10 +264,12 @@ impl Replicator {
         self.shared.leases.renew_now();
     }
 
-    /// Call periodically. Without renewals, the controller moves this node's slots away.
+    /// Call periodically. Without renewals, the controller moves this node's slots away. Their round
+    /// trips set the pace of appends.
     pub fn update_liveness(&self, are_event_loops_advancing: bool) {
         self.shared.leases.is_suspended.store(!are_event_loops_advancing, Relaxed);
         self.shared.leases.wake_waiters();
+        self.shared.appender.set_round_trips(&BTreeMap::from_iter(self.collect_round_trips()));
     }
 
     /// A sample of the commits since the last call.

@@ -35,8 +35,16 @@ struct Waiters {
     validity: Mutex<Vec<Waker>>,
     /// With the arrival of each one's request.
     confirmation: Mutex<Vec<(Time, Waker)>>,
-    /// Of the requests that have asked for a confirmation, or 0.
-    last_arrival_ns: AtomicU64,
+    /// By [`RequestKind`], of the requests that have asked for a confirmation, or 0.
+    last_arrivals_ns: [AtomicU64; 2],
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum RequestKind {
+    /// Its reply waits for nothing but the confirmation.
+    Read,
+    /// Its reply also waits for its own commit.
+    Write,
 }
 
 impl SharedLease {
@@ -105,18 +113,23 @@ impl SharedLease {
     }
 
     #[inline]
-    pub fn request_confirmation(&self, arrival: Time) {
-        let last_arrival_ns = &self.waiters.last_arrival_ns;
+    pub fn request_confirmation(&self, kind: RequestKind, arrival: Time) {
+        let last_arrival_ns = &self.waiters.last_arrivals_ns[kind as usize];
         if arrival.0 > last_arrival_ns.load(Relaxed) {
             last_arrival_ns.fetch_max(arrival.0, SeqCst);
             self.round_trigger.request_round(arrival);
         }
     }
 
-    /// The arrival of the last request that waits for a confirmation.
-    pub fn find_unconfirmed_arrival(&self) -> Option<Time> {
-        let arrival = Time(self.waiters.last_arrival_ns.load(SeqCst));
+    /// The arrival of the last request of `kind` that waits for a confirmation.
+    pub fn find_unconfirmed_arrival(&self, kind: RequestKind) -> Option<Time> {
+        let arrival = Time(self.waiters.last_arrivals_ns[kind as usize].load(SeqCst));
         (arrival > Time(0) && self.needs_confirmation(arrival)).then_some(arrival)
+    }
+
+    pub fn has_unconfirmed_request(&self) -> bool {
+        let mut kinds = [RequestKind::Read, RequestKind::Write].into_iter();
+        kinds.any(|kind| self.find_unconfirmed_arrival(kind).is_some())
     }
 
     #[inline]
@@ -124,7 +137,7 @@ impl SharedLease {
         if !self.needs_confirmation(arrival) {
             return Poll::Ready(());
         }
-        self.request_confirmation(arrival);
+        self.request_confirmation(RequestKind::Read, arrival);
         let mut waiters = self.waiters.confirmation.lock();
         if !self.needs_confirmation(arrival) {
             return Poll::Ready(());
@@ -230,6 +243,7 @@ mod tests {
         }
         let status = LeaseStatus { confirmed_time: Time(20), ..LeaseStatus::default() };
         lease.publish_status(&status, &mut wakers);
-        assert_eq!((wakers.len(), lease.find_unconfirmed_arrival()), (1, Some(Time(30))));
+        let arrival = lease.find_unconfirmed_arrival(RequestKind::Read);
+        assert_eq!((wakers.len(), arrival), (1, Some(Time(30))));
     }
 }

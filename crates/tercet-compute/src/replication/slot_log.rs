@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use super::appender::Appender;
 use super::capacity_gate::{CapacityGate, NoQuorum};
-use super::shared_lease::SharedLease;
+use super::shared_lease::{RequestKind, SharedLease};
 use super::{ClaimEvent, read_time};
 
 /// A slot's log is counted in chunks of this size. Writes wait while two full ones are uncommitted.
@@ -265,7 +265,13 @@ impl SlotLog {
     /// Starts the round trip that [`Self::poll_confirmation`] awaits, before earlier replies are sent.
     #[inline]
     pub fn request_confirmation(&self, arrival: Time) {
-        self.lease.request_confirmation(arrival);
+        self.lease.request_confirmation(RequestKind::Read, arrival);
+    }
+
+    /// The same for a reply that also waits for its own commit.
+    #[inline]
+    pub fn request_write_confirmation(&self, arrival: Time) {
+        self.lease.request_confirmation(RequestKind::Write, arrival);
     }
 
     /// Ready once a renewal that was sent after `arrival` has confirmed the owner (I6). The timeout

@@ -44,12 +44,21 @@ struct Candidate {
 impl LeaseHolder {
     /// Records that a read which arrived at `arrival` waits for the confirmation of lease `id`.
     pub fn request_confirmation(&mut self, id: LeaseId, arrival: Time) {
+        self.request_write_confirmation(id, arrival);
+        if let Some(lease) = self.leases.get_mut(&id) {
+            lease.last_read_arrival = lease.last_read_arrival.max(Some(arrival));
+        }
+    }
+
+    /// The same for a write with a TTL. Its commit takes a quorum's round trip anyway, so it can
+    /// share a later renewal.
+    pub fn request_write_confirmation(&mut self, id: LeaseId, arrival: Time) {
         if let Some(lease) = self.leases.get_mut(&id) {
             lease.last_arrival = lease.last_arrival.max(Some(arrival));
         }
     }
 
-    /// The same for a request that any lease can confirm.
+    /// [`Self::request_confirmation`] for a request that any lease can confirm.
     pub fn request_any_confirmation(&mut self, arrival: Time) {
         let latest = self.leases.iter().max_by_key(|(_, lease)| lease.status.confirmed_time);
         if let Some((&id, _)) = latest {
@@ -99,7 +108,7 @@ impl LeaseHolder {
         let candidates = candidates.iter().flatten();
         let is_local_sufficient = lease.has_clock_agreement
             && candidates.clone().any(|candidate| candidate.is_local && !candidate.is_late);
-        let slowest = candidates.clone().nth(QUORUM_SIZE - 1).filter(|_| !is_local_sufficient);
+        let slowest = candidates.clone().nth(QUORUM_SIZE - 1).filter(|slowest| !slowest.is_late);
         let quorum_round_trip = slowest.map_or(Duration::ZERO, |candidate| candidate.round_trip);
         for (rank, candidate) in candidates.enumerate() {
             let is_selected = match candidate.is_late {
@@ -107,8 +116,11 @@ impl LeaseHolder {
                 // The local replica is always asked, so that it is used again as soon as it can be.
                 false => candidate.is_local || (!is_local_sufficient && rank < QUORUM_SIZE),
             };
-            // A nearer replica can be asked less often, and still answer before the other one.
-            let lead = quorum_round_trip.saturating_sub(candidate.round_trip);
+            // A nearer replica can be asked less often, unless a read waits for it alone.
+            let lead = match lease.last_read_arrival >= Some(candidate.last_send_time) {
+                true if is_local_sufficient => Duration::ZERO,
+                _ => quorum_round_trip.saturating_sub(candidate.round_trip),
+            };
             let send_time = candidate.last_send_time + lead.min(MAX_LEAD) / 2;
             let is_deferred = candidate.needs_renewal && now < send_time;
             if is_selected

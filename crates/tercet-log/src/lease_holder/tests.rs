@@ -241,6 +241,25 @@ fn quorum_reads_ask_the_local_replica_less_often_and_are_no_slower() {
 }
 
 #[test]
+fn writes_share_fewer_renewals_and_delay_no_read() {
+    let mut owner = Owner::start_renewing(ZONE_MODE);
+    let mut send_times = Vec::new();
+    for time in (110_000..130_000).step_by(10) {
+        owner.holder.request_write_confirmation(owner.id, make_time(time - 1));
+        for (node, _) in owner.holder.poll_confirmation_round(make_time(time)).targets {
+            assert_eq!(node, LOCAL);
+            owner.renew_lease(node, time);
+            send_times.push(time);
+        }
+    }
+    let interval = (ROUND_TRIPS[1] - ROUND_TRIPS[0]) / 2;
+    assert_eq!(send_times, Vec::from_iter((110_000..130_000).step_by(interval as usize)));
+    let next_time = send_times.last().unwrap() + interval;
+    assert_eq!(owner.poll_round(130_000), (vec![], Some(next_time)));
+    assert_eq!(owner.start_read(130_010).0, [1]);
+}
+
+#[test]
 fn rounds_keep_their_pace_however_often_reads_arrive() {
     let mut owner = Owner::start_renewing(ZONE_MODE);
     let mut round_count = 0;

@@ -5,6 +5,7 @@
 //! those of a new one. Enum variants are encoded by index: add new ones at the end.
 
 mod lease;
+mod packed;
 mod probe;
 mod read;
 
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::lease::*;
+pub use self::packed::*;
 pub use self::probe::*;
 pub use self::read::*;
 use crate::{
@@ -80,6 +82,11 @@ pub enum WriterMessage {
     /// Both other replicas have acknowledged each slot up to `lsn`, so the recipient stops acting as
     /// a witness. If it has witnessed later records, it answers with `Obligated`.
     ReleaseWitness(Vec<SlotProgress>),
+    /// An `Append` in fewer bytes. Since cluster version 6.
+    PackedAppend {
+        records: PackedRecords,
+        commits: Vec<SlotProgress>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

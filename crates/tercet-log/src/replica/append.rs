@@ -29,6 +29,8 @@ pub enum ProtocolError {
     InvalidFragments { slot: Slot },
     #[error("record {position:?} does not continue the stream of slot {slot}")]
     InvalidStream { slot: Slot, position: LogPosition },
+    #[error("the headers, payloads and checksum of a PackedAppend do not match")]
+    InvalidPackedRecords,
     #[error("a copy of this node's disk has been started after this process")]
     Superseded,
     #[error(transparent)]
@@ -63,7 +65,7 @@ pub(super) fn expand_ranges(
 
 impl Replica {
     /// After an error the driver closes the connection and calls [`Self::handle_disconnect`]. It
-    /// assembles fragments itself, for [`Self::handle_large_record`].
+    /// unpacks records itself, and assembles fragments for [`Self::handle_large_record`].
     pub fn handle_message(
         &mut self,
         connection: ConnectionId,
@@ -102,7 +104,9 @@ impl Replica {
                     self.handle_commit(connection, commit);
                 }
             }
-            WriterMessage::Fragment(_) | WriterMessage::CancelFragments(_) => {
+            WriterMessage::Fragment(_)
+            | WriterMessage::CancelFragments(_)
+            | WriterMessage::PackedAppend { .. } => {
                 return Err(ProtocolError::UnexpectedMessage);
             }
             WriterMessage::Witness(requests) => {

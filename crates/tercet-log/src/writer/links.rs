@@ -1,6 +1,7 @@
 //! The writer's state per storage node.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::outbox::{Entry, Outbox};
 use crate::{DiskMark, NodeId, REPLICA_COUNT, Slot, Time};
@@ -25,8 +26,8 @@ pub(super) struct Link {
     pub is_scheduled: bool,
     /// When [`super::pacing`] last told the driver to send.
     pub send_time: Time,
-    /// The node is in the owner's zone.
-    pub is_local: bool,
+    /// See [`super::Writer::set_round_trip`].
+    pub round_trip: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Default)]

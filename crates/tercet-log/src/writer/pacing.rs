@@ -1,9 +1,9 @@
 //! Decides when each replica gets its queued records.
 //!
 //! A message costs a wake-up on each side and a WAL write, however few records it has. So while the
-//! records of a replica's last message are uncommitted, later ones wait for up to [`BATCH_INTERVAL`].
-//! The two replicas in other zones take turns, so that one of them has each record after half of that
-//! time. The local replica answers sooner, which hides its longer wait.
+//! records of a replica's last message are uncommitted, later ones wait for an interval. That is the
+//! time by which the nearest replica answers sooner than the others, so it delays no commit there.
+//! The other two take turns, so that one of them has each record after half of the interval.
 //!
 //! No decision depends on an answer that is late. If one replica fails, the other two have every
 //! record within the interval. `journal/append-pacing.md` has the measurements.
@@ -17,11 +17,24 @@ use super::replica_set::ReplicaSet;
 use crate::{NodeId, REPLICA_COUNT, Time};
 
 /// The longest that a record waits for others before it is sent to a replica.
-pub(super) const BATCH_INTERVAL: Duration = Duration::from_micros(800);
+pub(super) const MAX_INTERVAL: Duration = Duration::from_micros(800);
+/// With this many uncommitted records, the longest interval applies even if all replicas are near.
+const MIN_BACKLOG_COUNT: usize = 64;
 /// A larger batch would save little more.
 const MAX_DEFERRED_BYTES: usize = 64 << 10;
 
 impl ReplicaSet {
+    /// Returns the index in `key` of the nearest replica, and the interval.
+    fn find_interval(&self, links: &Links) -> (usize, Duration) {
+        let mut round_trips: [_; REPLICA_COUNT] = std::array::from_fn(|index| {
+            (links.by_node[&self.key[index]].round_trip.unwrap_or(Duration::MAX), index)
+        });
+        round_trips.sort_unstable();
+        let [(first, nearest_index), (second, _), _] = round_trips;
+        let has_backlog = self.append_times.len() >= MIN_BACKLOG_COUNT;
+        (nearest_index, if has_backlog { MAX_INTERVAL } else { MAX_INTERVAL.min(second - first) })
+    }
+
     /// When the replica at `index` of the key must get the records that are queued for it.
     fn find_send_time(&self, index: usize, links: &Links) -> Time {
         let link = &links.by_node[&self.key[index]];
@@ -30,16 +43,13 @@ impl ReplicaSet {
         if !is_last_send_uncommitted || !link.outbox.as_ref().is_some_and(is_small) {
             return Time(0);
         }
-        let deadline = link.send_time + BATCH_INTERVAL;
-        // If no replica is local, any one of them can have that role.
-        let local_index = self.key.iter().position(|node| links.by_node[node].is_local);
-        let is_remote = |other: &usize| *other != local_index.unwrap_or(0);
+        let (nearest_index, interval) = self.find_interval(links);
         let get_turn = |index: usize| (links.by_node[&self.key[index]].send_time, index);
-        let (last_time, last_index) =
-            (0..REPLICA_COUNT).filter(is_remote).map(get_turn).max().expect("a set has replicas");
-        match is_remote(&index) && index != last_index {
-            true => deadline.min(last_time + BATCH_INTERVAL / 2),
-            false => deadline,
+        let turns = (0..REPLICA_COUNT).filter(|&other| other != nearest_index).map(get_turn);
+        let (last_time, last_index) = turns.max().expect("a set has replicas");
+        match index == nearest_index || index == last_index {
+            true => link.send_time + interval,
+            false => (link.send_time + interval).min(last_time + interval / 2),
         }
     }
 
@@ -64,9 +74,9 @@ impl ReplicaSet {
 }
 
 impl Writer {
-    /// Records whether `node` is in the owner's zone.
-    pub fn set_local(&mut self, node: NodeId, is_local: bool) {
-        self.links.get_mut(node).is_local = is_local;
+    /// `round_trip` excludes the disk. It is `None` while `node` does not answer lease renewals.
+    pub fn set_round_trip(&mut self, node: NodeId, round_trip: Option<Duration>) {
+        self.links.get_mut(node).round_trip = round_trip;
     }
 
     /// When to call [`Self::schedule_due_records`]. It is separate from [`Self::next_timeout`]

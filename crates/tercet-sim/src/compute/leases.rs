@@ -102,6 +102,7 @@ impl ComputeProcess {
         let link = self.links.entry(source.0).or_default();
         if source.1 == Channel::Periodic {
             link.round_trip = outcome.round_trip.or(link.round_trip);
+            self.writer.set_round_trip(source.0, link.round_trip);
         }
         if let Some(socket) =
             link.leases[Channel::Periodic as usize].filter(|_| outcome.has_clock_jump)

@@ -44,9 +44,7 @@ impl ComputeProcess {
         for &node in &nodes {
             self.writer.set_min_boot_count(node, self.session.topology.get_min_boot_count(node));
             let zone = &self.session.topology.storage_nodes[&node].zone;
-            let is_local = zone == ZONE_NAMES[context.hosts[self.host].zone];
-            self.lease_holder.set_local(node, is_local);
-            self.writer.set_local(node, is_local);
+            self.lease_holder.set_local(node, zone == ZONE_NAMES[context.hosts[self.host].zone]);
         }
         if nodes.len() > self.links.len() {
             for node in nodes {
@@ -153,6 +151,7 @@ impl ComputeProcess {
             (_, Some(channel)) => {
                 link.leases[channel as usize] = None;
                 link.round_trip = link.round_trip.filter(|_| channel != Channel::Periodic);
+                self.writer.set_round_trip(node, link.round_trip);
                 self.lease_holder.set_connected(node, channel, false);
             }
             _ if link.new_append.take().is_some() => {}
@@ -176,7 +175,7 @@ impl ComputeProcess {
                 }
                 let socket =
                     self.links[&node].append.expect("the writer sends only when connected");
-                context.send(socket, Packet::Writer(message));
+                context.send(socket, Packet::Writer(message.pack_records()));
             }
         }
     }

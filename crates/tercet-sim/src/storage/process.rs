@@ -222,6 +222,7 @@ impl StorageProcess {
                     );
                     self.append_sockets.insert(socket, Vec::new());
                 }
+                let message = message.unpack_records().expect("valid records");
                 node.lock_replica()
                     .handle_message(socket.into(), message, now)
                     .expect("a valid message");

@@ -193,7 +193,7 @@ async fn receive_messages(
 ) -> anyhow::Result<()> {
     let mut assembler = FragmentAssembler::new(id);
     loop {
-        let message = receiver.receive().await?;
+        let message = receiver.receive::<WriterMessage>().await?.unpack_records()?;
         if let WriterMessage::Hello(hello) = &message {
             server.node.lock_silent_owners().add_append_connection(
                 id,

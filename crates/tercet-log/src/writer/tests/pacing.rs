@@ -1,11 +1,12 @@
 //! When replicas get their records, in simulated time. The driver sends only when it is told to.
 
 use super::*;
-use crate::writer::pacing::BATCH_INTERVAL;
+use crate::writer::pacing::MAX_INTERVAL;
 
 const STEP: Duration = Duration::from_micros(10);
 const SECOND: Duration = Duration::from_secs(1);
 const WRITE_INTERVAL: Duration = Duration::from_micros(70);
+const WAL_LATENCY: Duration = Duration::from_micros(300);
 const LOCAL_LATENCY: Duration = Duration::from_micros(400);
 const REMOTE_LATENCY: Duration = Duration::from_micros(1400);
 
@@ -33,9 +34,11 @@ impl Model {
             (node, ModelReplica { latency, ..ModelReplica::default() })
         };
         let mut writer = start_serving();
-        writer.set_local(local_node, true);
         let (uncommitted, max_commit_latency) = Default::default();
-        let replicas = [A, B, C].map(create_replica).into();
+        let replicas = BTreeMap::from([A, B, C].map(create_replica));
+        for (&node, replica) in &replicas {
+            writer.set_round_trip(node, Some(replica.latency - WAL_LATENCY));
+        }
         Self { writer, replicas, now: START + SECOND, uncommitted, max_commit_latency }
     }
 
@@ -108,8 +111,8 @@ fn each_replica_gets_one_message_per_interval_and_commits_wait_for_half_of_it() 
     for local_node in [A, B, C] {
         let mut model = Model::new(local_node);
         model.write_records(10_000);
-        assert!(model.wait_for_commits() <= REMOTE_LATENCY + BATCH_INTERVAL / 2);
-        let interval_count = (WRITE_INTERVAL * 10_000).div_duration_f64(BATCH_INTERVAL) as u32;
+        assert!(model.wait_for_commits() <= REMOTE_LATENCY + MAX_INTERVAL / 2);
+        let interval_count = (WRITE_INTERVAL * 10_000).div_duration_f64(MAX_INTERVAL) as u32;
         for replica in model.replicas.values() {
             assert!(replica.message_count <= interval_count + 3, "{}", replica.message_count);
         }
@@ -130,7 +133,7 @@ fn stalled_slow_or_disconnected_replica_adds_at_most_half_an_interval() {
                 }
                 model.write_records(later_count);
                 let actual = model.wait_for_commits();
-                assert!(actual <= REMOTE_LATENCY + BATCH_INTERVAL, "{node}: {actual:?}");
+                assert!(actual <= REMOTE_LATENCY + MAX_INTERVAL, "{node}: {actual:?}");
             }
         }
     }
@@ -152,10 +155,25 @@ fn sequential_writes_never_wait() {
 
 #[test]
 fn writes_wait_for_no_more_than_one_fast_commit() {
-    let (mut model, latency) = (Model::new(A), BATCH_INTERVAL / 4);
+    let (mut model, latency) = (Model::new(A), MAX_INTERVAL / 4);
     [A, B, C].into_iter().for_each(|node| model.set_latency(node, latency));
     model.write_records(1000);
     assert!(model.wait_for_commits() <= latency * 2);
+}
+
+#[test]
+fn equally_near_replicas_get_batches_only_from_a_backlog() {
+    for (latency, expected_counts) in [(REMOTE_LATENCY, 1000..=1000), (MAX_INTERVAL * 10, 64..=160)]
+    {
+        let mut model = Model::new(A);
+        for node in [A, B, C] {
+            model.set_latency(node, latency);
+            model.writer.set_round_trip(node, Some(STEP));
+        }
+        model.write_records(1000);
+        let actual = model.replicas[&A].message_count;
+        assert!(expected_counts.contains(&actual), "{actual} messages at {latency:?}");
+    }
 }
 
 #[test]
