@@ -6,7 +6,8 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use ahash::HashMap;
-use futures_util::future::try_join_all;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, try_join_all};
 use parking_lot::Mutex;
 use tercet_commands::EventSink;
 use tercet_log::Slot;
@@ -31,16 +32,24 @@ pub(crate) struct Publication {
     client: Arc<Client>,
     /// Whether the client's earlier writes have committed, once that is known.
     is_permitted: SetOnce<bool>,
+    /// The tasks that start with these messages. They usually need no wait after the decision, and
+    /// running them then lets the client's pipeline continue in the same turn.
+    tasks: Mutex<Vec<BoxFuture<'static, ()>>>,
 }
 
 impl Publication {
     pub fn new(client: Arc<Client>) -> Self {
         client.set_publishing(true);
-        Self { client, is_permitted: SetOnce::new() }
+        Self { client, is_permitted: SetOnce::new(), tasks: Mutex::default() }
     }
 
     pub fn decide(&self, is_permitted: bool) {
         self.is_permitted.set(is_permitted).expect("a publication is decided once");
+        for mut task in std::mem::take(&mut *self.tasks.lock()) {
+            if task.as_mut().now_or_never().is_none() {
+                tokio::spawn(task);
+            }
+        }
     }
 
     /// Permits the messages if all `writes` commit.
@@ -107,7 +116,10 @@ impl Outbox {
         confirmation: Option<Confirmation>,
         messages: Vec<Message>,
     ) {
-        let Some(log) = log else { return drop(tokio::spawn(publish_messages(bus, messages))) };
+        let publication = messages.iter().find_map(|message| message.publication.clone());
+        let Some(log) = log else {
+            return start_task(publication, publish_messages(bus, messages));
+        };
         let dependency = CommitDependency {
             log: log.clone(),
             lsn: log.last_lsn(),
@@ -119,9 +131,20 @@ impl Outbox {
             Entry::Occupied(queue) => queue.into_mut().push_back((dependency, messages)),
             Entry::Vacant(entry) => {
                 entry.insert([(dependency, messages)].into());
-                tokio::spawn(drain_queue(self, bus, log.slot()));
+                start_task(publication, drain_queue(self, bus, log.slot()));
             }
         }
+    }
+}
+
+/// `publication` is undecided, because its transaction or script has not ended.
+fn start_task(
+    publication: Option<Arc<Publication>>,
+    task: impl Future<Output = ()> + Send + 'static,
+) {
+    match publication {
+        Some(publication) => publication.tasks.lock().push(task.boxed()),
+        None => drop(tokio::spawn(task)),
     }
 }
 

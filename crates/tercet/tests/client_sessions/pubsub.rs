@@ -1,6 +1,6 @@
 //! Pub/Sub and keyspace notifications.
 
-use tercet_testkit::Cluster;
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, wait_until};
 
 use crate::support::{Client, configure_single_node, drain_owner};
 
@@ -107,4 +107,22 @@ fn bus_port_closes_a_connection_that_is_meant_for_another_node() {
     stream.set_read_timeout(Some(std::time::Duration::from_secs(15))).unwrap();
     stream.write_all(&preamble[..length]).unwrap();
     stream.read_to_end(&mut Vec::new()).expect("the connection is still open");
+}
+
+#[test]
+fn pipeline_of_transactions_and_scripts_that_publish_needs_no_turn_for_each() {
+    const COUNT: usize = 100;
+    let cluster = configure_single_node().start();
+    let mut client = Client::connect_to_first(&cluster);
+    for (request, expected) in [
+        ("MULTI\nPUBLISH news 1\nEXEC", "+OK | +QUEUED | [0]"),
+        ("EVAL 'return redis.call(\"SPUBLISH\", KEYS[1], 1)' 1 news", "0"),
+    ] {
+        // A slow machine ends more turns by their time slice.
+        wait_until(request, DEFAULT_TIMEOUT, || {
+            let old_count = client.read_info_counter("total_writes_processed");
+            client.assert_replies(&[request; COUNT].join("\n"), &[expected; COUNT].join(" | "));
+            client.read_info_counter("total_writes_processed") - old_count < COUNT as u64 / 2
+        });
+    }
 }
