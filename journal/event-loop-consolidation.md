@@ -24,3 +24,11 @@ but the heavy client then moves in circles, and the placement is no longer a fun
   `--threads 1` always had this fault. A session now yields once after a suspended operation.
   The first version also yielded on a reset connection, whose next send then failed and discarded its remaining writes.
 - Offload threads and script permits were divided among the loops. An offloaded command leaves its loop idle, so no overload would have spread them. They now belong to the node.
+
+Without the yield, `pipeline_of_offloaded_commands_lets_its_loop_serve_their_slot` fails.
+
+## Returning to one loop
+
+At 25,000 operations per second, two loops are together 100 to 110% busy, where one is 75% busy. With a threshold of 85%, a node that had spread once never returned.
+A node now tries one loop up to 110%. A wrong guess costs one overload of 5 ms in 4 s. With a threshold of 115%, the reference cluster at 150,000 operations per second
+needed 66.8 and 63.6 µs per operation, against 67.0 and 68.2. Read p99 was 1.5 and 1.0 ms, against 1.3 and 1.1.

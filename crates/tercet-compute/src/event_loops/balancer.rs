@@ -19,6 +19,8 @@ const IDLE_TIME_WEIGHT: u32 = 4;
 const MAX_REPORTED_EXCESS: Duration = REPORT_INTERVAL.saturating_mul(2);
 /// The sum of the present utilizations that one loop takes over. Its own will be lower.
 const TARGET_UTILIZATION: f64 = 0.85;
+/// The utilization that a node saves if it has one active loop, since no thread then wakes another.
+const SINGLE_LOOP_SAVING: f64 = 0.25;
 /// The limits of the time without an overload after which fewer loops are tried.
 const MIN_HOLD_TIME: Duration = Duration::from_millis(250);
 const MAX_HOLD_TIME: Duration = Duration::from_secs(4);
@@ -71,7 +73,10 @@ impl Balancer {
             self.spread_connections(now);
         } else if period >= self.hold_time {
             let utilization = self.busy_time.div_duration_f64(period);
-            let needed_count = ((utilization / TARGET_UTILIZATION).ceil() as usize).max(1);
+            let needed_count = match utilization <= TARGET_UTILIZATION + SINGLE_LOOP_SAVING {
+                true => 1,
+                false => (utilization / TARGET_UTILIZATION).ceil() as usize,
+            };
             if needed_count < self.active_count {
                 (self.active_count, self.consolidation_time) = (needed_count, now);
             }
@@ -142,6 +147,14 @@ mod tests {
         assert_eq!(counts[4], LOOP_COUNT);
         assert!(counts[300..].iter().all(|&count| count == 4), "{counts:?}");
         assert_eq!(node.apply_load(0.1, 600).last(), Some(&1));
+    }
+
+    #[test]
+    fn load_returns_to_one_loop_although_two_need_more_time_for_it() {
+        let mut node = Node::new();
+        node.apply_load(2.0, 100);
+        let counts = Vec::from_iter((0..1000).map(|_| node.report_utilizations([0.6, 0.45])));
+        assert_eq!(counts.last(), Some(&1));
     }
 
     #[test]
