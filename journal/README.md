@@ -122,6 +122,8 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [Profile-guided optimization and fat LTO](performance-compiler.md)
 - [io_uring, partitioned slots and other allocators](performance-alternatives.md)
 - [Connections use as few event loops as the load needs](event-loop-consolidation.md)
+- [CPU time at saturation, and how often a saturated loop confirms reads](saturated-confirmations.md)
+- [Measuring a request from its arrival to its reply](request-latency.md)
 - [Fewer messages and timers between compute and storage nodes](append-pacing.md)
 - [Tail latency of a healthy cluster](latency-healthy.md)
 - [Timing every command family](commands-go-wide.md)

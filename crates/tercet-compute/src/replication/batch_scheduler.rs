@@ -3,7 +3,8 @@
 //! The writer paces its own messages, so records usually go to it at once. They wait for others if
 //! the loop is saturated, or if passing them on wakes the dedicated loop. That wait is a fraction of
 //! the latency that they have anyway.
-//! `journal/performance-reactor.md` has the measurements.
+//! A saturated loop also confirms its reads less often.
+//! `journal/performance-reactor.md` and `journal/saturated-confirmations.md` have the measurements.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -19,6 +20,10 @@ const MAX_BUSY_INTERVAL: Duration = Duration::from_millis(4);
 /// Idle time cancels this much busy time, so the interval grows only above 8/9 utilization.
 const IDLE_TIME_WEIGHT: u32 = 8;
 const BUSY_TIME_PER_INTERVAL: u32 = 16;
+
+/// A saturated loop confirms reads this many times in the time that a request queues.
+const QUEUE_DELAY_PER_CONFIRMATION: u32 = 2;
+const MAX_CONFIRMATION_INTERVAL: Duration = Duration::from_millis(2);
 
 /// A batch is large enough once it has this fraction of the node's uncommitted records.
 const BATCHES_IN_FLIGHT: usize = 4;
@@ -63,6 +68,8 @@ struct BatchStatus {
 struct Policy {
     /// Recent busy time, less weighted idle time.
     saturation: Duration,
+    /// How long the last request had waited in its socket.
+    queue_delay: Duration,
 }
 
 impl Policy {
@@ -74,6 +81,14 @@ impl Policy {
 
     fn get_busy_interval(&self) -> Duration {
         MIN_BUSY_INTERVAL.max(self.saturation / BUSY_TIME_PER_INTERVAL)
+    }
+
+    /// The queued requests keep the loop busy for longer than this. Saturation is required too,
+    /// because the queue after a single stall is soon gone.
+    fn get_confirmation_interval(&self) -> Duration {
+        (self.queue_delay / QUEUE_DELAY_PER_CONFIRMATION)
+            .min(self.saturation / BUSY_TIME_PER_INTERVAL)
+            .min(MAX_CONFIRMATION_INTERVAL)
     }
 
     /// `NotNeeded` means that the batch is due.
@@ -113,6 +128,11 @@ impl BatchScheduler {
         }
     }
 
+    #[inline]
+    pub fn record_queue_delay(&mut self, queue_delay: Duration) {
+        self.policy.queue_delay = queue_delay;
+    }
+
     /// `is_idle` tells whether this round had nothing to do.
     pub fn finish_round(&mut self, is_idle: bool) -> NextRound {
         let (now, idle_time) = (read_time(), std::mem::take(&mut self.idle_time));
@@ -129,7 +149,7 @@ impl BatchScheduler {
             self.policy.find_next_round(batch, is_idle)
         });
         let is_batch_due = next_round == Some(NextRound::NotNeeded);
-        self.shared.send_due_messages(Duration::ZERO, is_batch_due, now);
+        self.shared.send_due_messages(self.policy.get_confirmation_interval(), is_batch_due, now);
         IS_IN_ROUND.set(false);
         self.shared.send_timer.update_expiry(now);
         next_round.unwrap_or(NextRound::NotNeeded)
@@ -159,6 +179,20 @@ mod tests {
             [100 - utilization_percent, utilization_percent].map(Duration::from_micros);
         (0..100_000).for_each(|_| policy.record_round(idle_time, busy_time));
         policy
+    }
+
+    #[test]
+    fn only_a_saturated_loop_with_queued_requests_confirms_less_often() {
+        let get_interval_us = |utilization_percent, queue_delay_us| {
+            let queue_delay = Duration::from_micros(queue_delay_us);
+            let policy = Policy { queue_delay, ..create_policy(utilization_percent) };
+            policy.get_confirmation_interval().as_micros()
+        };
+        assert!(get_interval_us(85, 50_000) < 10);
+        assert_eq!(
+            [20, 1000, 50_000].map(|delay_us| get_interval_us(100, delay_us)),
+            [10, 500, 2000]
+        );
     }
 
     #[test]

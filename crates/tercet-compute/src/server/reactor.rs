@@ -339,6 +339,7 @@ impl Reactor {
             unreachable!("connection {index} closed during its turn");
         };
         let result = connection.finish_turn(&self.read_buffer[input_range]);
+        self.batch_scheduler.record_queue_delay(connection.session.queue_delay);
         if std::mem::take(&mut connection.has_sent_output) {
             entry.coalescing_deadline = None;
         }
