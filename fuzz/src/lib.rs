@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use tercet_data::KeyHasher;
 use tercet_engine::fs::{AlignedBuffer, File, FileSystem};
-use tercet_engine::{Engine, EngineConfig, ScanRequest, Selection};
+use tercet_engine::{Engine, EngineConfig, Pacer, ScanRequest, Selection};
 use tercet_log::HashRange;
 use tercet_simdisk::SimulatedDisk;
 
@@ -89,7 +89,7 @@ fn read_and_compact(file_system: impl FileSystem) -> tercet_engine::Result<()> {
     let config =
         EngineConfig { segment_bytes: 16 << 10, block_bytes: 1024, ..EngineConfig::minimal() };
     let (engine, _writer) = Engine::open(file_system, config, 1)?;
-    engine.read_log(&[(SAMPLE_SLOT, 1)], false, &mut |_| ControlFlow::Continue(()));
+    engine.read_log(&[(SAMPLE_SLOT, 1)], false, &Pacer::default(), &mut |_| ControlFlow::Continue(()));
     let select_key = |key| Selection::Key {
         key_hash: SAMPLE_HASHER.hash_key(key),
         key,
@@ -98,16 +98,17 @@ fn read_and_compact(file_system: impl FileSystem) -> tercet_engine::Result<()> {
     for selection in [Selection::ALL, select_key(&b"board"[..]), select_key(b"session")] {
         for max_key_bytes in [None, Some(100)] {
             let request = ScanRequest {
+                max_lsn: u64::MAX,
                 slot: SAMPLE_SLOT,
                 commit_lsn: 0,
                 min_lsn: 0,
                 selection,
                 max_key_bytes,
             };
-            _ = engine.create_scanner().scan(request, &mut |_| ControlFlow::Continue(()));
+            _ = engine.create_scanner(Pacer::default()).scan(request, &mut |_| ControlFlow::Continue(()));
         }
     }
-    engine.run_scrub_step(&mut |_| {})?;
+    engine.run_scrub_step()?;
     engine.request_flush();
     while engine.run_flush_step(&mut |_| {})? || engine.run_compaction_step(&mut |_| {})? {}
     Ok(())

@@ -59,7 +59,8 @@ impl<'a> Delta<'a> {
     /// Returns `None` if `bytes` is malformed, or would nest a document too deeply.
     pub fn decode(bytes: &'a [u8]) -> Option<Self> {
         let (&code, mut input) = bytes.split_first()?;
-        let (header, location) = packed::read_valid_value(&mut input, 1)?;
+        let (_, location) = packed::read_valid_value(&mut input, 1)
+            .filter(|(header, _)| header.kind == Kind::Array)?;
         let (mut steps, mut max_depth) = (location, MAX_DEPTH);
         while !steps.is_empty() {
             let kind = packed::read_value(&mut steps).0.kind;
@@ -96,11 +97,7 @@ impl<'a> Delta<'a> {
             }
             _ => return None,
         };
-        (header.kind == Kind::Array && input.is_empty()).then_some(Self {
-            location: Location(location),
-            operation,
-            payload,
-        })
+        input.is_empty().then_some(Self { location: Location(location), operation, payload })
     }
 
     /// The packed document, if the `encoded` delta replaces a whole one.

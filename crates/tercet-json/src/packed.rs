@@ -206,14 +206,27 @@ pub(crate) fn iter_items(kind: Kind, items: &[u8]) -> impl Iterator<Item = Packe
 /// Returns the index of an item and the offset of its value.
 #[inline]
 pub(crate) fn find_item(kind: Kind, items: &[u8], step: Step) -> Option<(usize, usize)> {
-    let (index, item) = match (kind, step) {
-        (Kind::Array, Step::Index(index)) => (index, iter_items(Kind::Array, items).nth(index)?),
-        // Similar names mostly differ at their end, and testing that saves a call of `memcmp`.
-        (Kind::Object, Step::Name(name)) => (iter_items(Kind::Object, items).enumerate())
-            .find(|(_, item)| item.name.last() == name.last() && item.name == name)?,
-        _ => return None,
-    };
-    Some((index, item.value_range.start))
+    if !matches!((kind, step), (Kind::Array, Step::Index(_)) | (Kind::Object, Step::Name(_))) {
+        return None;
+    }
+    let skip_value = |offset: usize| offset + Header::read(&items[offset..]).value_length();
+    let (mut index, mut offset) = (0, 0);
+    while offset < items.len() {
+        let value_offset = if kind == Kind::Object { skip_value(offset) } else { offset };
+        let is_found = match step {
+            Step::Index(expected) => index == expected,
+            // Similar names mostly differ at their end, and testing that saves a call of `memcmp`.
+            Step::Name(name) => {
+                name.last().is_none_or(|&byte| byte == items[value_offset - 1])
+                    && read_value(&mut &items[offset..]).1 == name
+            }
+        };
+        if is_found {
+            return Some((index, value_offset));
+        }
+        (index, offset) = (index + 1, skip_value(value_offset));
+    }
+    None
 }
 
 /// The bytes of `count` items from `index` on. Either bound may be the end of `items`.

@@ -49,6 +49,19 @@ impl Patterns {
     }
 }
 
+/// In RFC 9485, `^` and `$` are ordinary characters, except for the `^` that negates a class.
+fn escape_anchors(source: &str) -> String {
+    let (mut output, mut previous) = (String::new(), None);
+    for character in source.chars() {
+        if matches!((previous, character), (None | Some('['), '$') | (None, '^')) {
+            output.push('\\');
+        }
+        output.push(character);
+        previous = Some(character).filter(|_| previous != Some('\\') && "\\[".contains(character));
+    }
+    output
+}
+
 fn compile_pattern(source: &[u8], syntax: PatternSyntax) -> Result<Option<(DFA, Cache)>> {
     if source.len() > MAX_PATTERN_BYTES {
         return Err(TOO_COMPLEX);
@@ -57,8 +70,10 @@ fn compile_pattern(source: &[u8], syntax: PatternSyntax) -> Result<Option<(DFA, 
     // With the flag `R`, a dot matches no carriage return.
     let source = match syntax {
         PatternSyntax::Native => source.into_owned(),
-        PatternSyntax::Standard { is_anchored: true } => format!(r"\A(?R:{source})\z"),
-        PatternSyntax::Standard { is_anchored: false } => format!("(?R:{source})"),
+        PatternSyntax::Standard { is_anchored } => {
+            let group = format!("(?R:{})", escape_anchors(&source));
+            if is_anchored { format!(r"\A{group}\z") } else { group }
+        }
     };
     let limits = thompson::Config::new().nfa_size_limit(Some(MAX_AUTOMATON_BYTES));
     let nfa = match thompson::Compiler::new().configure(limits).build(&source) {

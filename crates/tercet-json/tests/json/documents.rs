@@ -103,6 +103,8 @@ fn chunked_document_follows_its_model_and_reverts_every_change() {
 
 #[test]
 fn damaged_delta_is_refused_or_leaves_a_valid_document() {
+    // The location is a string, whose contents are no packed value.
+    assert!(Delta::decode(b"\x01\xa1}\0").is_none());
     let random = &mut ChaCha8Rng::seed_from_u64(0);
     for _ in 0..5000 {
         let packed = parse_text(&generate_text(random, 1));

@@ -31,6 +31,8 @@ fn selects_with_either_syntax() {
         ("$.a[?@ == 1.0 || length(@.a) == 2]", r#"1,{"a":"xy"}"#),
         ("$..[?(@.a =~ '(?i)^X')].a", r#""xy""#),
         ("$.a[?match(@.a, 'x')]", ""),
+        ("$.a[?search(@.a, '^x|y$')]", ""),
+        ("$.a[?match(@.a, '[^$]y')].a", r#""xy""#),
         ("$[?count(@.*) == $.a[0]]", r#"{"a":null}"#),
     ] {
         assert_eq!(select_values(DOCUMENT, path).as_deref(), Ok(expected), "{path}");

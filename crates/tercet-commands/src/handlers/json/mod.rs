@@ -8,7 +8,6 @@ pub(crate) mod read;
 pub(crate) mod replace;
 pub(crate) mod update;
 
-use tercet_data::AccessError;
 use tercet_data::json::{Budget, DeltaList, Draft, JsonError, Value};
 use tercet_resp::ReplyWriter;
 
@@ -53,12 +52,7 @@ fn read_document<R>(
     key: &[u8],
     read: impl FnOnce(&mut Draft, &mut ReplyWriter) -> CommandResult<R>,
 ) -> CommandResult<R> {
-    match context.transaction.read_json(key, |draft| read(draft, &mut context.reply)) {
-        Err(AccessError::WrongType) => {
-            Err(CommandError::Coded("WRONGTYPE Existing key has wrong Redis type".into()))
-        }
-        result => result?,
-    }
+    context.transaction.read_json(key, |draft| read(draft, &mut context.reply))?
 }
 
 /// RedisJSON's events are in the module class, and Valkey JSON's in the generic class.
