@@ -39,6 +39,13 @@ def retry_request(send_request: Callable[[], T]) -> T:
         time.sleep(0.1)
 
 
+def connect_to_cluster(addresses: str) -> RedisCluster:
+    """`addresses` has HOST:PORT pairs, separated by commas."""
+    pairs = [address.rsplit(":", 1) for address in addresses.split(",")]
+    nodes = [ClusterNode(host, int(port)) for host, port in pairs]
+    return retry_request(lambda: RedisCluster(startup_nodes=nodes, decode_responses=True))
+
+
 def purchase_item(client: RedisCluster, player: str, receipt_id: str, item: str, price: int) -> str:
     """Returns "charged", "already-charged" or "insufficient-funds"."""
     keys = [
@@ -54,9 +61,7 @@ def main() -> None:
     parser.add_argument("--count", type=int, default=1000, help="number of purchases")
     options = parser.parse_args()
 
-    addresses = [address.rsplit(":", 1) for address in options.nodes.split(",")]
-    nodes = [ClusterNode(host, int(port)) for host, port in addresses]
-    client = retry_request(lambda: RedisCluster(startup_nodes=nodes, decode_responses=True))
+    client = connect_to_cluster(options.nodes)
     balance_key = f"player:{{{options.player}}}:balance"
     initial_balance = 2 * PRICE * options.count
     retry_request(lambda: client.set(balance_key, initial_balance, nx=True))

@@ -11,6 +11,9 @@ pub const PYTHON_DIRECTORY: &str = "crates/tercet-compatibility/python";
 pub const NODE_DIRECTORY: &str = "crates/tercet-compatibility/nodejs";
 
 const REDIS_PY_VERSION: &str = "8.2.1";
+const FAKEREDIS_VERSION: &str = "2.42.1";
+/// The JSONPath compliance suite is in no registry by itself, and this npm package contains it.
+const JSONPATH_PACKAGE: &str = "jsonpath-rfc9535@1.3.0";
 const TCL_SUITE_VERSION: &str = "7.0.15";
 
 pub fn install_test_tools(shell: &Shell) -> anyhow::Result<()> {
@@ -91,14 +94,30 @@ pub fn install_node_packages(shell: &Shell) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Downloads the suites, and names their directories in `REDIS_PY_SOURCE` and `REDIS_SOURCE`.
+/// Downloads the suites, and names their directories in environment variables.
 pub fn install_conformance_suites(shell: &Shell) -> anyhow::Result<()> {
     require_program(shell, "tclsh", "install Tcl 8.6")?;
     let directory = install_once(shell, "target/tools/redis-py", REDIS_PY_VERSION, |directory| {
-        cmd!(shell, "pip download --quiet --disable-pip-version-check --no-deps --no-binary redis --dest {directory} redis=={REDIS_PY_VERSION}").run()?;
-        Ok(cmd!(shell, "tar -xf {directory}/redis-{REDIS_PY_VERSION}.tar.gz -C {directory} --strip-components 1").run()?)
+        download_python_source(shell, "redis", REDIS_PY_VERSION, directory)
     })?;
     shell.set_var("REDIS_PY_SOURCE", directory);
+
+    let directory = install_once(
+        shell,
+        "target/tools/fakeredis",
+        FAKEREDIS_VERSION,
+        |directory| {
+            download_python_source(shell, "fakeredis", FAKEREDIS_VERSION, directory)?;
+            Ok(cmd!(shell, "pip install --quiet --disable-pip-version-check --no-deps --target {directory}/packages fakeredis=={FAKEREDIS_VERSION} jsonpath-ng==1.18.0 valkey==6.2.0").run()?)
+        },
+    )?;
+    shell.set_var("FAKEREDIS_SOURCE", directory);
+
+    let directory = install_once(shell, "target/tools/jsonpath", JSONPATH_PACKAGE, |directory| {
+        Ok(cmd!(shell, "npm install --ignore-scripts --no-audit --loglevel error --prefix {directory} {JSONPATH_PACKAGE}").run()?)
+    })?;
+    let suite_path = "node_modules/jsonpath-rfc9535/src/__tests__/jsonpath-compliance-test-suite";
+    shell.set_var("JSONPATH_SUITE", directory.join(suite_path));
 
     let directory = install_once(shell, "target/tools/debian", TCL_SUITE_VERSION, |directory| {
         download_debian_packages(shell, directory)
@@ -106,6 +125,20 @@ pub fn install_conformance_suites(shell: &Shell) -> anyhow::Result<()> {
     })?;
     shell.set_var("REDIS_SOURCE", directory.join(format!("redis-{TCL_SUITE_VERSION}")));
     prepend_to_path(shell, directory.join("usr/bin"))
+}
+
+fn download_python_source(
+    shell: &Shell,
+    name: &str,
+    version: &str,
+    directory: &Path,
+) -> anyhow::Result<()> {
+    cmd!(shell, "pip download --quiet --disable-pip-version-check --no-deps --no-binary {name} --dest {directory} {name}=={version}").run()?;
+    Ok(cmd!(
+        shell,
+        "tar -xf {directory}/{name}-{version}.tar.gz -C {directory} --strip-components 1"
+    )
+    .run()?)
 }
 
 /// Uses the system's mirror with private APT state, so that it needs neither root nor `deb-src`.

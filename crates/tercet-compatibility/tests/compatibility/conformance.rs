@@ -56,7 +56,7 @@ fn enable_private_loopback() {
 }
 
 /// Calls `run_suite` with the port of a new server.
-fn with_server(run_suite: impl FnOnce(u16)) {
+pub fn with_server(run_suite: impl FnOnce(u16)) {
     static LOOPBACK: Once = Once::new();
     LOOPBACK.call_once(enable_private_loopback);
     match std::env::var("CONFORMANCE_SERVER") {
@@ -71,51 +71,43 @@ fn with_server(run_suite: impl FnOnce(u16)) {
 }
 
 /// Returns the test names in an exclusion list, whose comments give the reasons.
-fn parse_exclusions(list: &str) -> impl Iterator<Item = &str> {
+pub fn parse_exclusions(list: &str) -> impl Iterator<Item = &str> {
     list.lines().filter(|line| !line.is_empty() && !line.starts_with('#'))
 }
 
-fn get_suite_directory(variable: &str) -> String {
+pub fn get_suite_directory(variable: &str) -> String {
     std::env::var(variable).unwrap_or_else(|_| panic!("{variable} is not set"))
 }
 
 /// Returns whether `command` succeeded, and its output.
-fn run_suite(processes: &mut ProcessGroup, command: &mut Command) -> (bool, String) {
+pub fn run_suite(processes: &mut ProcessGroup, command: &mut Command) -> (bool, String) {
     let pid = processes.spawn(command.env("TERM", "dumb"), "suite");
     let status =
         wait_for_value("the suite exits", 3 * PROGRAM_TIMEOUT, || processes.get_exit_status(pid));
     (status.success(), processes.read_log("suite"))
 }
 
+pub fn copy_directory(source: &str, destination: &Path) {
+    assert!(Command::new("cp").args(["-r", source]).arg(destination).status().unwrap().success());
+}
+
+pub fn build_redis_py_command(port: u16, protocol: &str) -> Command {
+    let url = &format!("redis://127.0.0.1:{port}/0");
+    // Tercet lists a replica endpoint, and the reference server has none.
+    let mut connection = Connection::open(&format!("127.0.0.1:{port}")).unwrap();
+    let endpoint_count = connection.call(["CLUSTER", "NODES"]).as_str().unwrap().lines().count();
+    let mut command = Command::new("python");
+    command.args(["-m", "pytest", "-q", "--tb=short", "--disable-warnings", "--timeout=60"]);
+    command.args(["--redis-url", url, "--redis-mod-url", url, "--protocol", protocol]);
+    command.arg(format!("--redis-cluster-nodes={endpoint_count}"));
+    command
+}
+
 fn check_redis_py(protocol: &str) {
     with_server(|port| {
-        let url = &format!("redis://127.0.0.1:{port}/0");
-        // Tercet lists a replica endpoint, and the reference server has none.
-        let mut connection = Connection::open(&format!("127.0.0.1:{port}")).unwrap();
-        let endpoint_count =
-            connection.call(["CLUSTER", "NODES"]).as_str().unwrap().lines().count();
-        let mut command = Command::new("python");
-        command.current_dir(get_suite_directory("REDIS_PY_SOURCE"));
-        command.args([
-            "-m",
-            "pytest",
-            "-q",
-            "--tb=short",
-            "--disable-warnings",
-            "--timeout=60",
-            "-m",
-            REDIS_PY_MARKERS,
-        ]);
+        let mut command = build_redis_py_command(port, protocol);
+        command.current_dir(get_suite_directory("REDIS_PY_SOURCE")).args(["-m", REDIS_PY_MARKERS]);
         command.args(REDIS_PY_MODULES.map(|module| format!("tests/test_{module}.py")));
-        command.args([
-            "--redis-url",
-            url,
-            "--redis-mod-url",
-            url,
-            &format!("--redis-cluster-nodes={endpoint_count}"),
-            "--protocol",
-            protocol,
-        ]);
         for name in parse_exclusions(include_str!("../../conformance/redis-py-exclusions.txt")) {
             command.args(["--deselect", &format!("tests/{name}")]);
         }
@@ -143,14 +135,7 @@ fn check_tcl_unit(unit: &str) {
         // The harness deletes and creates files in its own directory, so each run has a copy.
         let mut processes = ProcessGroup::create();
         let tests_directory = get_suite_directory("REDIS_SOURCE") + "/tests";
-        assert!(
-            Command::new("cp")
-                .args(["-r", &tests_directory])
-                .arg(processes.directory())
-                .status()
-                .unwrap()
-                .success()
-        );
+        copy_directory(&tests_directory, processes.directory());
         adapt_tcl_unit(&processes.directory().join(format!("tests/unit/{unit}.tcl")));
         let mut tags = TCL_TAGS.to_owned();
         // Every test of `type/list-2` is a stress test.

@@ -8,10 +8,12 @@ mod default_settings;
 mod examples;
 mod failover;
 mod game;
+mod json;
 mod ordered_writes;
 mod pipelines;
 mod scan;
 mod tools;
+mod trade;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
