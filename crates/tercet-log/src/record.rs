@@ -171,7 +171,9 @@ fn read_array<const LENGTH: usize>(input: &[u8], offset: usize) -> [u8; LENGTH] 
 
 /// Concatenated records, not yet verified. Each slot's records are in LSN order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct RecordBatch(pub Bytes);
+pub struct RecordBatch(
+    #[serde(deserialize_with = "tercet_wire::deserialize_shared_bytes")] pub Bytes,
+);
 
 impl From<Record> for RecordBatch {
     fn from(record: Record) -> Self {

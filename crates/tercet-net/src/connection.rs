@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tercet_wire::{ClusterVersion, decode_message};
+use tercet_wire::{ClusterVersion, decode_message, decode_shared_message};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::version::KnownVersion;
@@ -185,7 +185,7 @@ impl Receiver {
 
     /// Reads at least one byte. Cancellation-safe.
     pub async fn fill_buffer(&mut self) -> io::Result<()> {
-        // The buffer grows with the bytes received, not with the length that a frame declares.
+        // The length that a frame declares is believed only once megabytes of it have arrived.
         self.buffer.reserve(MIN_READ_CAPACITY);
         if self.reader.read_buf(&mut self.buffer).await? == 0 {
             let kind = io::ErrorKind::UnexpectedEof;
@@ -218,12 +218,21 @@ impl Receiver {
         let Some((prefix, rest)) = self.buffer.split_first_chunk() else { return Ok(None) };
         let length = u32::from_le_bytes(*prefix) as usize;
         check_frame_length(length)?;
-        let Some(frame) = rest.get(..length) else { return Ok(None) };
+        let Some((frame, rest)) = rest.split_at_checked(length) else {
+            // Doubling would copy a large frame several times. The reserved pages are not yet resident.
+            if rest.len() > MAX_RETAINED_CAPACITY {
+                self.buffer.reserve(length - rest.len() + MIN_READ_CAPACITY);
+            }
+            return Ok(None);
+        };
+        if length > MAX_RETAINED_CAPACITY {
+            let rest = BytesMut::from(rest);
+            let buffer = std::mem::replace(&mut self.buffer, rest).freeze();
+            let frame = buffer.slice(LENGTH_PREFIX_SIZE..LENGTH_PREFIX_SIZE + length);
+            return decode_shared_message(frame).map(Some).map_err(make_invalid_data_error);
+        }
         let message = decode_message(frame).map_err(make_invalid_data_error)?;
         self.buffer.advance(LENGTH_PREFIX_SIZE + length);
-        if length > MAX_RETAINED_CAPACITY {
-            self.buffer = BytesMut::from(&self.buffer[..]);
-        }
         Ok(Some(message))
     }
 }

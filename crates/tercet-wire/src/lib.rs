@@ -5,7 +5,9 @@
 
 pub mod delimited;
 mod message;
+mod shared_bytes;
 mod version;
 
 pub use message::decode_message;
+pub use shared_bytes::{decode_shared_message, deserialize_shared_bytes};
 pub use version::{ClusterVersion, VersionError};
