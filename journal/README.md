@@ -17,6 +17,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [Reads that are confirmed within the owner's zone](zone-reads.md)
 - [One reader of the log](log-reader.md)
 - [The change feed and `inspect`](change-feed.md)
+- [A standby region](standby.md)
 
 ## Storage nodes
 

@@ -180,3 +180,10 @@ groups:
         annotations:
           summary: "A change feed, export or backup has not advanced for {{ $value | humanizeDuration }}"
           runbook: docs/runbook.md#a-reader-of-the-log-is-stalled
+      - alert: TercetStandbyLagging
+        expr: time() - max by (job) (tercet_compute_standby_complete_timestamp_seconds) > 30 and max by (job) (tercet_compute_standby_following) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The standby lacks writes that are over 30 s old"
+          runbook: docs/runbook.md#the-standby-lags

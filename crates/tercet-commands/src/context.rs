@@ -30,7 +30,9 @@ pub struct Context<'a, 't> {
     pub is_retry: bool,
     /// The setting of CLIENT NO-TOUCH.
     pub is_no_touch: bool,
-    /// The actual time, if an import has stopped the transaction's clock.
+    /// The ID of the cluster's role, if that refuses clients' writes.
+    pub standby_id: Option<u64>,
+    /// The actual time, if an import or that role has stopped the transaction's clock.
     pub wall_clock_ms: Option<u64>,
     /// How much later than the transaction's clock the actual time may be.
     pub clock_uncertainty_ms: u64,
@@ -84,6 +86,7 @@ impl<'a, 't> Context<'a, 't> {
             events: None,
             is_retry: false,
             is_no_touch: false,
+            standby_id: None,
             wall_clock_ms: None,
             clock_uncertainty_ms: 0,
             has_relative_deadline: Cell::new(false),
@@ -116,6 +119,11 @@ impl<'a, 't> Context<'a, 't> {
             min_version.0
         );
         Err(CommandError::Internal(message.into()))
+    }
+
+    /// The time from which a reply counts a TTL.
+    pub(crate) fn get_ttl_origin_ms(&self) -> i64 {
+        self.standby_id.and(self.wall_clock_ms).unwrap_or(self.transaction.now_ms()) as i64
     }
 
     /// The time for what is not a deadline, such as a delivery to a stream's consumer.

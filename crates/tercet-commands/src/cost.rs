@@ -9,6 +9,7 @@ use tercet_resp::parse_integer;
 use crate::arguments::resolve_index_range;
 use crate::handlers::json::cost::JsonExtent;
 use crate::handlers::sorted_set::range::{RangeKind, count_range_members};
+use crate::handlers::standby;
 use crate::{AclCategories, CommandFlags, CommandSpec, KeyFlags};
 
 /// The unit of cost is about the time to copy a byte into new memory, so this is about 1 ms. A cost
@@ -57,6 +58,7 @@ pub(crate) enum Extent {
     /// The padding and reallocation of a string that grows.
     StringGrowth,
     Payload,
+    Effects,
     /// The product of two strings' lengths.
     Product,
     /// Each element, once for each argument. A pattern can name any key of the slot.
@@ -106,6 +108,7 @@ impl Extent {
             "sdiff" | "sdiffstore" | "zdiff" | "zdiffstore" => Self::Difference,
             "append" | "setrange" | "setbit" | "bitfield" => Self::StringGrowth,
             "restore" => Self::Payload,
+            "standby|apply" => Self::Effects,
             "lcs" => Self::Product,
             "sort" | "sort_ro" => Self::Sort,
             _ => JsonExtent::from_name(name).map_or(Self::AllKeys, Self::Json),
@@ -169,7 +172,8 @@ impl CommandSpec {
             | Extent::Intersection
             | Extent::Difference
             | Extent::StringGrowth
-            | Extent::Payload => true,
+            | Extent::Payload
+            | Extent::Effects => true,
             Extent::Json(extent) => extent.has_short_reply(),
             _ => false,
         }
@@ -265,6 +269,7 @@ impl<'a> Estimate<'a> {
             }
             Extent::StringGrowth => self.charge_string_growth(),
             Extent::Payload => arguments[3].len() * PAYLOAD_BYTE_COST,
+            Extent::Effects => standby::estimate_cost(self.table, self.now_ms, arguments),
             Extent::Product => (self.measure_sources())
                 .map(|size| size.map_or(1, |size| size.memory_bytes))
                 .fold(2, usize::saturating_mul),

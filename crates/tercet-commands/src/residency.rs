@@ -5,6 +5,7 @@ use tercet_data::ScoreChange;
 use crate::CommandSpec;
 use crate::arguments::{is_keyword, parse_double};
 use crate::handlers::exec_conditions::parse_conditions;
+use crate::handlers::standby;
 
 /// The part of a key that a command reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +49,8 @@ pub(crate) enum Residency {
     WholeKeyByMember,
     /// `WholeKey` for the conditions of EXEC that compare a value, and `Metadata` for the others.
     Conditions,
+    /// What the effects of STANDBY APPLY change.
+    Effects,
 }
 
 impl CommandSpec {
@@ -102,6 +105,7 @@ impl CommandSpec {
         };
         match self.residency {
             Residency::Nothing => {}
+            Residency::Effects => standby::visit_requirements(arguments, visit),
             Residency::SetOptions => {
                 let has_option =
                     |names| arguments[3..].iter().any(|option| is_any_of(option, names));

@@ -34,7 +34,7 @@ pub(crate) async fn expire_keys(worker: &'static Worker) {
     loop {
         let mut has_backlog = false;
         let mut time_slice = TimeSlice::start();
-        let max_clock_ms = node.metadata.get_current().settings.max_clock_ms;
+        let max_clock_ms = node.metadata.get_max_clock_ms();
         let now_ms = node.ownership.replicator.find_latest_expiry_time_ms();
         for slot in node.slots.find_expiring_slots(now_ms.min(max_clock_ms)) {
             let is_reading = reading_slots.borrow().contains(&slot);

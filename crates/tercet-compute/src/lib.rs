@@ -57,6 +57,7 @@ mod shutdown;
 mod slot_history;
 pub mod slot_store;
 pub mod slots;
+mod standby;
 mod statistics;
 mod tracking;
 mod worker;

@@ -15,6 +15,7 @@ use tercet_scripting::Libraries;
 use crate::acl::Users;
 use crate::metadata_encoding::{decode_value, encode_value};
 use crate::settings::Settings;
+use crate::standby::{STANDBY_CLOCK_MS, Standby};
 
 pub(crate) const UPDATE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -107,6 +108,8 @@ impl Metadata {
 }
 
 pub(crate) struct MetadataCache {
+    /// Every command on a slot reads it.
+    pub standby: crossbeam_utils::CachePadded<Standby>,
     generation: crossbeam_utils::CachePadded<AtomicU64>,
     current: RwLock<Arc<Metadata>>,
     /// That of `current`, once the connections that it forbids are closed.
@@ -128,6 +131,7 @@ impl MetadataCache {
         };
         let metadata = initial.apply_entries(&collect_entries(topology))?.unwrap_or(initial);
         Ok(Self {
+            standby: Standby::new(topology).into(),
             generation: AtomicU64::new(metadata.generation).into(),
             users_revision: metadata.get_revision(MetadataKey::Users).unwrap_or(0).into(),
             current: RwLock::new(Arc::new(metadata)),
@@ -146,6 +150,14 @@ impl MetadataCache {
 
     pub fn get_current(&self) -> Arc<Metadata> {
         self.current.read().clone()
+    }
+
+    /// The latest Unix time that expiry sees.
+    pub fn get_max_clock_ms(&self) -> u64 {
+        match self.standby.get_role_id() {
+            Some(_) => STANDBY_CLOCK_MS,
+            None => self.current.read().settings.max_clock_ms,
+        }
     }
 
     /// Makes refreshes use `entries` until the topology reaches `topology_version`.
@@ -169,7 +181,9 @@ impl MetadataCache {
         apply_change: impl FnOnce(&Metadata, &Metadata),
     ) -> anyhow::Result<()> {
         let mut early_entries = self.early_entries.lock();
-        let (_, entries) = select_latest_entries(&mut early_entries, &controller.get_topology());
+        let topology = controller.get_topology();
+        self.standby.record_topology(&topology);
+        let (_, entries) = select_latest_entries(&mut early_entries, &topology);
         let previous = self.get_current();
         if let Some(next) = previous.apply_entries(&entries)?.map(Arc::new) {
             *self.current.write() = next.clone();

@@ -82,11 +82,18 @@ fn encode_totals(node: &Node, encoder: &mut DescriptorEncoder) -> fmt::Result {
     let [key_count, expiring_key_count, dataset_bytes] = node.slots.sum_table_sizes();
     let clients = node.clients.collect_all();
     let blocked = clients.iter().filter(|client| client.block_state.load() == BlockState::Blocked);
+    let complete_time_ms = node.metadata.standby.find_complete_time_ms();
     let is_clock_held = node.metadata.get_current().settings.max_clock_ms != u64::MAX;
     let max_memory_bytes = node.ownership.max_memory_bytes();
     let active_count = node.ownership.replicator.get_active_loop_count();
     for (name, help, value) in [
         ("import_clock_held", "Whether import-clock-ms is set", is_clock_held.into()),
+        ("standby_following", "1 if the cluster is a standby", complete_time_ms.is_some().into()),
+        (
+            "standby_complete_timestamp_seconds",
+            "Time until which the standby has all writes; current only on the owner of slot 0",
+            complete_time_ms.unwrap_or(0) / 1000,
+        ),
         ("connected_clients", "Open client connections", clients.len() as u64),
         ("max_clients", "The limit on client connections", node.config.max_clients as u64),
         ("active_event_loops", "Event loops that the present load needs", active_count as u64),

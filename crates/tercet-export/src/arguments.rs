@@ -10,6 +10,8 @@ use tercet_net::NetworkConfig;
 use tercet_rdb::{Dialect, ListpackSuffix};
 use tercet_reader::parse_slots;
 
+use crate::standby::MetadataKind;
+
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Format {
     Redis,
@@ -36,11 +38,15 @@ pub struct ExportArgs {
     #[arg(long, conflicts_with = "target")]
     pub(crate) listpack_suffix: Option<Suffix>,
 
-    /// Slots to write to the file
-    #[arg(long, value_name = "FIRST-LAST", default_value = "0-16383", value_parser = parse_slots, conflicts_with_all = ["target", "verify"])]
-    pub(crate) slots: RangeInclusive<u16>,
+    /// Slots to write to the file or the standby [default: 0-16383]
+    #[arg(long, value_name = "FIRST-LAST", value_parser = parse_slots, conflicts_with = "verify")]
+    pub(crate) slots: Option<RangeInclusive<u16>>,
 
-    /// Any node of a Redis or Valkey cluster to keep up to date until SIGUSR1 requests the cut-over
+    /// What to keep up to date on a standby, besides the keys
+    #[arg(long, value_name = "LIST", value_delimiter = ',', conflicts_with_all = ["rdb", "verify"])]
+    pub(crate) copy: Vec<MetadataKind>,
+
+    /// Any node of a Redis or Valkey cluster to keep up to date until SIGUSR1 requests the cut-over, or of a Tercet cluster to make a standby
     #[arg(long, value_name = "HOST:PORT", conflicts_with = "rdb")]
     pub(crate) target: Option<String>,
 
@@ -48,7 +54,7 @@ pub struct ExportArgs {
     #[arg(long, conflicts_with = "backup_location")]
     pub(crate) verify: bool,
 
-    /// Allow a target that has keys, and delete them
+    /// Allow a target that has keys, and delete them. A Tercet cluster must be demoted first
     #[arg(long, conflicts_with_all = ["rdb", "verify"])]
     pub(crate) overwrite: bool,
 
@@ -67,6 +73,12 @@ pub struct ExportArgs {
 
     #[command(flatten)]
     pub(crate) client: ClientArgs,
+}
+
+impl ExportArgs {
+    pub(crate) fn get_slots(&self) -> RangeInclusive<u16> {
+        self.slots.clone().unwrap_or(tercet_log::SlotRange::ALL.iter())
+    }
 }
 
 impl From<Format> for Dialect {

@@ -1,4 +1,4 @@
-//! `tercet export`. `docs/export.md` is the manual.
+//! `tercet export`. `docs/export.md` and `docs/standby.md` are the manuals.
 //!
 //! Keys are read from the storage nodes, as for a backup, so an export costs the compute nodes nothing.
 
@@ -9,11 +9,13 @@ mod compatibility;
 mod file;
 mod live;
 mod snapshot;
+mod standby;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 pub use arguments::ExportArgs;
+pub use standby::{DemoteArgs, PromoteArgs, run_demote, run_promote};
 use tercet_loader::{ClusterClient, Connector, connect_to_cluster};
-use tercet_migration::topology::Shard;
+use tercet_migration::topology::{Info, Shard};
 use tercet_migration::verify::{Direction, Peer, verify_peer};
 use tercet_reader::Source;
 
@@ -38,20 +40,37 @@ async fn select_mode(args: &ExportArgs) -> Result<()> {
                 path,
                 format.into(),
                 args.listpack_suffix.map(Into::into),
-                args.slots.clone(),
+                args.get_slots(),
                 &source,
                 &client,
             )
             .await
         }
         (None, Some(address)) => {
-            let shards = Shard::discover_all(&args.target_access.create_connector()?, address)
-                .await
-                .with_context(|| format!("cannot use --target {address}"))?;
+            let source = Source { archive: args.fallback.open_location().await?, ..source };
+            let connector = args.target_access.create_connector()?;
+            let describe_failure = || format!("cannot use --target {address}");
+            let read_info = async { Info::read(&mut connector.connect(address).await?).await };
+            let info = read_info.await.with_context(describe_failure)?;
+            if info.find_field("server_name") == Some("tercet") {
+                ensure!(
+                    !args.verify && args.from_lsn_file.is_none(),
+                    "--verify or --from-lsn-file needs Redis or Valkey as the target"
+                );
+                let target = ClusterClient::connect(connector, address)
+                    .await
+                    .with_context(describe_failure)?;
+                return standby::export_to_standby(args, source, target).await;
+            }
+            ensure!(
+                args.slots.is_none() && args.copy.is_empty(),
+                "--slots or --copy needs a Tercet cluster as the target"
+            );
+            let shards =
+                Shard::discover_all(&connector, address).await.with_context(describe_failure)?;
             if args.verify {
                 return verify(Peer::Shards(shards)).await;
             }
-            let source = Source { archive: args.fallback.open_location().await?, ..source };
             live::export_live(args, shards, source, &client).await
         }
         (None, None) => bail!("pass --rdb FILE or --target HOST:PORT"),

@@ -26,6 +26,8 @@ const TRANSIENT_ERRORS: [&str; 12] = [
     "ASK", "LOADING", "MASTERDOWN", "NOREPLICAS", "NOSCRIPT", "READONLY",
 ];
 const NO_CONTROLLERS_ERROR: &str = "ERR the controllers, which store this change, are unavailable";
+/// Replaces a redirection after an executed write, for clients that would repeat that write.
+const PARTIAL_PIPELINE_ERROR: &str = "ERR The command was not executed";
 pub const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn connect_to_cluster(config: &NetworkConfig) -> Result<(Network, ControllerClient)> {
@@ -69,6 +71,7 @@ impl Retry {
 pub fn check_transient_errors(replies: &[Value]) -> Result<()> {
     let is_transient = |error: &&str| {
         *error == NO_CONTROLLERS_ERROR
+            || error.starts_with(PARTIAL_PIPELINE_ERROR)
             || error.split(' ').next().is_some_and(|code| TRANSIENT_ERRORS.contains(&code))
     };
     match replies.iter().filter_map(Value::as_error).find(is_transient) {

@@ -24,7 +24,7 @@ use crate::queue::{WritePermit, WriteQueue};
 use crate::{ClusterClient, Connection, Pipeline, Retry, check_transient_errors, quote_bytes};
 
 pub(crate) const MARKER_PREFIX: &str = "tercet-import:";
-pub const EXPORT_MARKER_PREFIX: &str = "tercet-export:";
+const EXPORT_MARKER_PREFIX: &str = "tercet-export:";
 /// Far longer than the retries of a transaction. Markers expire only if the importer is killed.
 const MARKER_TTL_SECONDS: &[u8] = b"86400";
 /// The start of the reply to a transaction whose record would be too large.
@@ -64,6 +64,10 @@ impl Markers {
         let pipelines = self.used_permits.lock().iter().map(encode).collect();
         execute_all(client, pipelines).await.map(drop)
     }
+}
+
+pub fn format_export_marker_key(slot: u16) -> String {
+    format!("{EXPORT_MARKER_PREFIX}{{{}}}", get_hash_tag(slot))
 }
 
 /// Whether `key` belongs to an import, a restore or an export.

@@ -68,8 +68,12 @@ enum Command {
     RecoverReplicas(admin::RecoverReplicasArgs),
     /// Copy data from RDB files, or from a live Redis or Valkey cluster
     Import(tercet_import::ImportArgs),
-    /// Copy data to an RDB file, or to a live Redis or Valkey cluster
+    /// Copy data to an RDB file, to a live Redis or Valkey cluster, or to a standby
     Export(tercet_export::ExportArgs),
+    /// Make a cluster refuse writes, before its standby is promoted
+    Demote(tercet_export::DemoteArgs),
+    /// Make a standby or a demoted cluster accept writes
+    Promote(tercet_export::PromoteArgs),
     /// Back up a cluster to a directory or S3
     Backup(tercet_backup::BackupArgs),
     /// Write a backup's keys to a cluster
@@ -127,6 +131,8 @@ fn run_command() -> anyhow::Result<()> {
         Command::RecoverReplicas(arguments) => admin::run_recover_replicas(arguments),
         Command::Import(arguments) => tercet_import::run_import(arguments),
         Command::Export(arguments) => tercet_export::run_export(arguments),
+        Command::Demote(arguments) => tercet_export::run_demote(arguments),
+        Command::Promote(arguments) => tercet_export::run_promote(arguments),
         Command::Backup(arguments) => tercet_backup::run_backup(arguments),
         Command::Restore(arguments) => {
             tercet_backup::run_restore(arguments, tercet_compute::convert_restored_value)

@@ -22,6 +22,7 @@ pub(crate) mod set;
 pub(crate) mod sort;
 mod sort_pattern;
 pub(crate) mod sorted_set;
+pub(crate) mod standby;
 pub(crate) mod stream;
 pub(crate) mod string;
 

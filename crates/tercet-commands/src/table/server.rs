@@ -3,11 +3,14 @@
 use super::{
     Group, define_container, define_help, define_refused, define_server, define_stateless,
 };
+use crate::handlers::standby;
 use crate::introspection;
-use crate::keys::KeyLocator::{Conditions, Counted, Migrate, Range};
+use crate::keys::KeyLocator::{Conditions, Counted, Index, Migrate, Range};
 use crate::residency::Residency;
+use crate::{CommandSpec, Handler};
 
 const USE_REBALANCE: &str = "The controller assigns slots: use `tercet rebalance`.";
+const FOR_EXPORT: &str = "Only in Tercet, for `tercet export` to a standby.";
 const USE_DRAIN: &str = "Use `tercet drain` to move a node's slots, and a signal to stop it.";
 const NO_REPLICAS: &str = "Storage nodes replicate every write. Use `tercet export`, `tercet import` or `tercet backup` to copy data.";
 const ALREADY_DURABLE: &str =
@@ -78,6 +81,9 @@ pub enum ServerCommand {
     SlowlogGet,
     SlowlogLen,
     SlowlogReset,
+    StandbyMetadata,
+    StandbyReport,
+    StandbyRole,
     Time,
     Asking,
     ClusterCountFailureReports,
@@ -216,6 +222,14 @@ pub(super) fn define_groups() -> Vec<Group> {
             define_server("info", -1, "loading stale @dangerous", Info).with_tips("nondeterministic_output request_policy:all_shards response_policy:special").with_difference("Omits fields that have no meaning here. Latency percentiles are rounded up to a power of two, and used_memory_peak is the peak resident size."),
             define_server("lastsave", 1, "loading stale fast @admin @dangerous", LastSave).with_tips("nondeterministic_output").with_difference("Returns the current time, because every acknowledged write is durable."),
             define_stateless("lolwut", -1, "readonly fast", introspection::execute_lolwut).with_difference("Prints only Tercet's version, and ignores its arguments."),
+            define_container("standby").with_subcommands(vec![
+                CommandSpec::new("standby|apply", 7, "write denyoom admin noscript no_multi", Handler::Data(standby::execute_apply))
+                    .with_keys(Index(2), "RW access update").with_residency(Residency::Effects).with_difference(FOR_EXPORT),
+                define_help("standby|help", "loading stale"),
+                define_server("standby|metadata", 5, "admin noscript no_multi", StandbyMetadata).with_difference(FOR_EXPORT),
+                define_server("standby|report", 6, "admin noscript no_multi", StandbyReport).with_difference(FOR_EXPORT),
+                define_server("standby|role", -2, "admin noscript no_multi", StandbyRole).with_difference("Only in Tercet. Returns the cluster's ID and its [standby role](standby.md), or an empty string if it has never had one."),
+            ]),
             define_container("latency").with_subcommands(vec![
                 define_server("latency|doctor", 2, "admin noscript loading stale", LatencyDoctor).with_tips("nondeterministic_output request_policy:all_nodes response_policy:special").with_difference("The text differs."),
                 define_server("latency|graph", 3, "admin noscript loading stale", LatencyGraph).with_tips("nondeterministic_output request_policy:all_nodes response_policy:special").with_difference("The text differs."),

@@ -100,6 +100,15 @@ impl Users {
         Ok(decoded)
     }
 
+    /// Returns the users in `bytes`, but with the present default user and `kept_name`.
+    pub fn decode_others(&self, bytes: &[u8], kept_name: &str) -> anyhow::Result<Self> {
+        let mut decoded = self.decode(bytes)?;
+        for name in [DEFAULT_USER_NAME, kept_name].map(str::as_bytes) {
+            decoded.users.extend(self.find(name).map(|user| (name.into(), user.clone())));
+        }
+        Ok(decoded)
+    }
+
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &Arc<User>> {
         self.users.values()
     }

@@ -19,6 +19,7 @@ use crate::execution::Execution;
 use crate::keyspace_calls::KeyspaceCommand;
 use crate::residency::Retention;
 use crate::slots::Access;
+use crate::standby::make_write_error;
 
 /// The slots that can hold keys that match `pattern`.
 fn find_pattern_slots(pattern: &[u8]) -> SlotRange {
@@ -89,6 +90,9 @@ impl ServerContext<'_> {
             [mode] if matches!(&*parse_keyword(mode), "sync" | "async") => {}
             _ => return Err(CommandError::Syntax),
         }
+        if self.node.metadata.standby.get_role_id().is_some() {
+            return Err(make_write_error());
+        }
         match self.origin {
             Origin::Client => self.flush_slots(Some(KeyspaceCommand::Flush), None).await?,
             Origin::Transaction | Origin::Script => self.defer_flush(),
@@ -111,6 +115,10 @@ impl ServerContext<'_> {
             Box::pin(self.visit_slots(command, SlotRange::ALL, Access::Modify, needs_visit, step))
                 .await;
         self.execution.invalidates_all_caches = true;
+        if self.node.metadata.standby.get_role_id().is_some() {
+            let message = "The cluster was demoted during the flush, which may have skipped slots";
+            return Err(CommandError::UnknownOutcome(message.into()));
+        }
         result
     }
 }

@@ -21,6 +21,7 @@ mod script_host;
 mod script_stack;
 mod scripting;
 mod side_effects;
+mod standby;
 mod transaction;
 
 use tercet_commands::{CommandError, CommandResult, CommandSpec, ServerCommand};
@@ -126,6 +127,11 @@ impl ServerContext<'_> {
             SlowlogGet => self.execute_slowlog_get(arguments)?,
             SlowlogLen => self.reply.write_count(self.node.slow_log.get_length()),
             SlowlogReset => self.execute_slowlog_reset(),
+            StandbyMetadata => {
+                Box::pin(self.execute_standby_metadata(&copy_command(), operands)).await?
+            }
+            StandbyReport => self.execute_standby_report(operands)?,
+            StandbyRole => Box::pin(self.execute_standby_role(operands)).await?,
             Time => self.execute_time(),
 
             ClusterInfo => self.execute_cluster_info(),

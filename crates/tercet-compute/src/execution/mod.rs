@@ -30,6 +30,7 @@ use crate::residency::FetchedMemory;
 use crate::script_memory::ScriptCharge;
 use crate::settings::Settings;
 use crate::slots::{LockedSlot, Observers};
+use crate::standby::{STANDBY_CLOCK_MS, make_write_error};
 use crate::statistics::Total;
 use crate::worker::Worker;
 
@@ -98,6 +99,8 @@ pub(crate) struct Execution {
     clock_offset: Option<ClockOffset>,
     has_relative_deadline: bool,
     max_clock_ms: u64,
+    /// Of the role that refuses clients' writes, as of the slot's locking.
+    standby_id: Option<u64>,
     dump_dialect: tercet_commands::Dialect,
     effects: Vec<u8>,
     /// The flags of all commands executed.
@@ -163,6 +166,7 @@ impl Execution {
             clock_offset: None,
             has_relative_deadline: false,
             max_clock_ms: settings.max_clock_ms,
+            standby_id: None,
             dump_dialect: settings.dump_dialect,
             effects: Vec::new(),
             flags: CommandFlags::empty(),
@@ -197,7 +201,11 @@ impl Execution {
         debug_assert!(self.locked_slot.is_none(), "an execution locks one slot");
         self.now = now;
         self.clock_offset = Some(locked_slot.log.get_clock_offset());
-        self.now_ms = locked_slot.log.resolve_wall_clock_ms(now).min(self.max_clock_ms);
+        self.standby_id = self.worker.node.metadata.standby.get_role_id();
+        self.now_ms = match self.standby_id {
+            None => locked_slot.log.resolve_wall_clock_ms(now).min(self.max_clock_ms),
+            Some(_) => STANDBY_CLOCK_MS,
+        };
         self.locked_slot = Some(locked_slot);
     }
 
@@ -256,6 +264,10 @@ impl Execution {
         arguments: &[&[u8]],
         reply: &mut ReplyWriter,
     ) -> Outcome {
+        if self.standby_id.is_some() && spec.is_write() && spec.name != "standby|apply" {
+            self.internal_error.insert(make_write_error().into()).write_to(reply);
+            return Outcome::Failed;
+        }
         if spec.is_write() && !self.is_client_reset {
             let write_times = &self.worker.node.slots.write_times;
             spec.get_keys(arguments)
@@ -291,10 +303,10 @@ impl Execution {
         let key_statistics = &self.worker.node.slots.key_statistics;
         let mut lookup_counts = (0, 0);
         let log = &self.locked_slot.as_ref().expect("a slot is attached").log;
-        let wall_clock_ms =
-            (self.now_ms == self.max_clock_ms).then(|| log.resolve_wall_clock_ms(self.now));
+        let wall_clock_ms = (self.now_ms == self.max_clock_ms || self.standby_id.is_some())
+            .then(|| log.resolve_wall_clock_ms(self.now));
         let clock_uncertainty_ms = log.get_clock_uncertainty_ms(self.now);
-        let dump_dialect = self.dump_dialect;
+        let (dump_dialect, standby_id) = (self.dump_dialect, self.standby_id);
         let cluster_version = self.worker.node.network.get_cluster_version();
         let (mut internal_error, mut has_relative_deadline) = (None, false);
         let outcome;
@@ -318,7 +330,7 @@ impl Execution {
                 ReplyWriter::new(reply.buffer, reply.protocol).with_limit(max_reply_bytes),
             );
             (context.events, context.wall_clock_ms) = (events, wall_clock_ms);
-            context.clock_uncertainty_ms = clock_uncertainty_ms;
+            (context.clock_uncertainty_ms, context.standby_id) = (clock_uncertainty_ms, standby_id);
             (context.dialect, context.cluster_version) = (dump_dialect, cluster_version);
             context.key_frequencies = Some(key_statistics);
             (context.is_retry, context.is_no_touch) = (is_retry, is_no_touch);
@@ -358,8 +370,11 @@ impl Execution {
         undecided_count == 0
     }
 
-    /// Removes every key of the slot.
+    /// Removes every key of the slot, except on a standby.
     pub fn clear_slot(&mut self) {
+        if self.standby_id.is_some() {
+            return;
+        }
         let tracking = &self.worker.node.slots.tracking;
         if let Some(observers) = &mut self.get_locked_slot().observers {
             observers.tracked_keys.clear(tracking);
@@ -528,6 +543,16 @@ impl Execution {
     fn notify_observers(&mut self, writer: Option<ClientId>, ready_keys: &mut VecDeque<Vec<u8>>) {
         let tracking = &self.worker.node.slots.tracking;
         let locked = &mut **self.locked_slot.as_mut().expect("a slot is attached");
+        // The source has executed FLUSHALL, or the slot is being copied.
+        if self.standby_id.is_some()
+            && decode_modified_keys(&self.effects).any(|keys| keys == Modification::AllKeys)
+        {
+            self.invalidates_all_caches = true;
+            if let Some(observers) = &mut locked.observers {
+                observers.tracked_keys.clear(tracking);
+                observers.fail_watches(|_| true);
+            }
+        }
         if let Some(observers) = &mut locked.observers {
             for modification in decode_modified_keys(&self.effects) {
                 match modification {

@@ -132,9 +132,9 @@ impl Execution {
         let changes = (take(&mut self.effects), self.flags, take(&mut self.missed_keys));
         let results = (self.events.take(), take(&mut self.messages), take(&mut self.key_counts));
         let failure = (self.is_rolled_back, self.internal_error.take());
-        let clock_state = (self.clock_offset, self.has_relative_deadline);
+        let clock_state = (self.clock_offset, self.has_relative_deadline, self.standby_id);
         move |target| {
-            (target.clock_offset, target.has_relative_deadline) = clock_state;
+            (target.clock_offset, target.has_relative_deadline, target.standby_id) = clock_state;
             (target.is_rolled_back, target.internal_error) = failure;
             (target.locked_slot, target.now_ms, target.uses_committed_view) = slot_state;
             (target.writer, target.is_no_touch, target.max_reply_bytes) = client_state;

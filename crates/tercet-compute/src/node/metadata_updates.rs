@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use tercet_cluster::{ControllerError, MAX_METADATA_BYTES};
+use tercet_cluster::{ControllerError, MAX_METADATA_BYTES, Topology};
 use tercet_commands::{CommandError, CommandResult};
 use tokio::time::timeout;
 
@@ -44,6 +44,13 @@ impl Node {
         _ = self.refresh_metadata();
     }
 
+    /// A linearizable read.
+    pub async fn read_topology(&self) -> CommandResult<Arc<Topology>> {
+        (timeout(UPDATE_TIMEOUT, self.controller.read_topology()).await).map_err(|_| {
+            make_internal_error("the controllers, which store this change, are unavailable")
+        })
+    }
+
     /// Stores the value that `update` derives from the latest metadata, if it returns one, by
     /// compare-and-swap. Repeats `update` after a conflict.
     pub async fn update_metadata<R>(
@@ -54,9 +61,7 @@ impl Node {
         let refresh =
             || self.refresh_metadata().map_err(|error| make_internal_error(format!("{error:#}")));
         // Without this, an update could fail, or change nothing, because of stale metadata.
-        (timeout(UPDATE_TIMEOUT, self.controller.read_topology()).await).map_err(|_| {
-            make_internal_error("the controllers, which store this change, are unavailable")
-        })?;
+        self.read_topology().await?;
         loop {
             refresh()?;
             let metadata = self.metadata.get_current();

@@ -1,7 +1,7 @@
 //! One key, rebuilt from its effects without a table.
 
 use super::apply::apply_effect;
-use super::{Effect, EffectError};
+use super::{Effect, EffectEncoder, EffectError};
 use crate::ValueView;
 use crate::entry::Entry;
 
@@ -12,6 +12,11 @@ pub struct KeyState(Option<Entry>);
 impl KeyState {
     pub fn apply_effect(&mut self, effect: Effect<'_>) -> Result<(), EffectError> {
         apply_effect(&mut self.0, effect)
+    }
+
+    /// Appends a replacement, and then only effects that add to it. An absent key has none.
+    pub fn encode_value(&self, encoder: &mut EffectEncoder<'_>) {
+        self.0.iter().for_each(|entry| encoder.put_entry(entry));
     }
 
     /// Returns the value and the deadline, unless the key is absent.

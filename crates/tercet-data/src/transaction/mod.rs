@@ -1,5 +1,6 @@
 //! The only way for commands to read or change a slot table.
 
+mod foreign_effects;
 mod json;
 mod key_writer;
 mod keyspace;

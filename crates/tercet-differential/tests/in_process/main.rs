@@ -33,7 +33,9 @@ fn every_data_command_matches_its_reference() {
             reports.iter().any(|report| report.succeeded_commands.contains(spec.name))
                 || is_recorded(spec.name)
                 // No reference server has the module. The conformance suites test these.
-                || spec.group == "json",
+                || spec.group == "json"
+                // Only Tercet has it. The tests of standbys cover it.
+                || spec.name == "standby|apply",
             "{} never succeeded",
             spec.name
         );

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use sha1::{Digest, Sha1};
-use tercet_loader::{Pipeline, get_hash_tag};
+use tercet_loader::Pipeline;
+pub use tercet_loader::format_export_marker_key as format_marker_key;
 use tercet_log::Slot;
 use tercet_migration::topology::Shard;
 use tercet_reader::Position;
@@ -139,10 +140,6 @@ fn split_request(request: &[u8]) -> (usize, &[u8]) {
     let length =
         tercet_resp::parse_integer(&request[1..=digit_count]).expect("a request is an array");
     (length as usize, &request[digit_count + 3..])
-}
-
-pub fn format_marker_key(slot: Slot) -> String {
-    format!("{}{{{}}}", tercet_loader::EXPORT_MARKER_PREFIX, get_hash_tag(slot))
 }
 
 /// Returns a pipeline for the commands of a call.

@@ -197,11 +197,6 @@ impl Primary {
 impl Target {
     pub async fn connect(shards: Vec<Shard>) -> Result<Self> {
         let info = Info::read(&mut shards[0].connect_to_primary().await?).await?;
-        // The scripts read a run key in another slot, which Tercet refuses.
-        ensure!(
-            info.find_field("server_name") != Some("tercet"),
-            "the target is a Tercet cluster, and --target needs Redis or Valkey; to copy a cluster, use `tercet backup` and `tercet restore`"
-        );
         ensure!(
             info.get_field("cluster_enabled")? == "1",
             "the target is not a cluster; a standalone server can load the file of --rdb"

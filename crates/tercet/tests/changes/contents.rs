@@ -144,14 +144,20 @@ fn read_key(client: &mut ClusterClient, key: &[u8]) -> Option<Key> {
     Some(state)
 }
 
-/// No slot may move meanwhile.
+/// Leaves out the markers of a standby. No slot may move meanwhile.
 pub fn read_contents(client: &mut ClusterClient) -> Contents {
     let keys = wait_for_value("KEYS of every node", DEFAULT_TIMEOUT, || {
         let owners = client.refresh_slot_map().ok()?.iter().map(|owner| &owner.address);
         let mut keys = Vec::new();
         for address in BTreeSet::from_iter(owners) {
             let reply = Connection::open(address).ok()?.try_call(["KEYS", "*"]).ok()?;
-            keys.extend(reply.as_array()?.iter().map(get_bytes));
+            keys.extend(
+                reply
+                    .as_array()?
+                    .iter()
+                    .map(get_bytes)
+                    .filter(|key| !tercet_loader::is_marker(key)),
+            );
         }
         Some(keys)
     });

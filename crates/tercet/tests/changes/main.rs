@@ -1,4 +1,4 @@
-//! `tercet changes` and `tercet inspect` against real clusters.
+//! `tercet changes`, `tercet inspect` and standbys against real clusters.
 
 mod contents;
 #[allow(dead_code)]
@@ -7,5 +7,6 @@ mod data_set;
 mod feed;
 mod inspect;
 mod replay;
+mod standby;
 mod stream;
 mod support;

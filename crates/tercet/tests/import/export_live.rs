@@ -55,15 +55,6 @@ fn follows_random_commands_of_every_type() {
 }
 
 #[test]
-fn tercet_target_is_refused_before_it_changes() {
-    let [source, target] = [(); 2].map(|()| Cluster::builder().compute_nodes(1).start());
-    let address = &target.node(target.find_nodes(Role::Compute)[0]).address;
-    let export = source.build_command(&["export", "--target", address]);
-    assert_fails_with(export, "the target is a Tercet cluster");
-    assert_eq!(call_all(&mut target.connect(), &["DBSIZE"]), [0.into()]);
-}
-
-#[test]
 fn key_survives_when_its_renewal_arrives_after_the_target_has_expired_it() {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
     let (mut client, (server, mut target)) =

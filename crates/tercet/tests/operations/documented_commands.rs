@@ -16,6 +16,7 @@ fn each_command_in_the_manual_has_the_flags_shown() {
         "monitoring",
         "runbook",
         "security",
+        "standby",
     ] {
         let text = read_repository_file(&format!("docs/{page}.md")).replace("\\\n", "");
         for command in text.split(['`', '\n', '|']).filter_map(|text| text.strip_prefix("tercet "))

@@ -115,7 +115,10 @@ pub(crate) fn execute_pfcount(context: &mut Context, arguments: &[&[u8]]) -> Com
         (_, Some(cardinality)) => cardinality,
         (Some(sketch), None) => {
             let cardinality = estimate_cardinality(sketch.build_histogram()?);
-            context.transaction.set_range(keys[0], CACHE_OFFSET, &cardinality.to_le_bytes())?;
+            // The source's later changes would not invalidate it.
+            if context.standby_id.is_none() {
+                context.transaction.set_range(keys[0], CACHE_OFFSET, &cardinality.to_le_bytes())?;
+            }
             cardinality
         }
         (None, None) => {

@@ -154,7 +154,7 @@ impl ScanCall<'_> {
         let segments =
             residency.read_segments(targets.clone(), self.cursor.key_hash..=u64::MAX).await?;
         self.read_count += 1;
-        let max_clock_ms = node.metadata.get_current().settings.max_clock_ms;
+        let max_clock_ms = node.metadata.get_max_clock_ms();
         let now_ms = residency.read_expiry_time_ms(slots[0]).min(max_clock_ms);
         for (target, segment) in targets.into_iter().zip(segments) {
             let old_remaining_count = self.remaining_count;

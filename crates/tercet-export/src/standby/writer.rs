@@ -1,0 +1,283 @@
+//! Writes snapshots and records to the standby, and keeps track of what each of its slots holds.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Result, bail};
+use parking_lot::Mutex;
+use tercet_data::effect::decode_effects;
+use tercet_loader::{Pipeline, is_marker};
+use tercet_log::Slot;
+use tercet_reader::{Item, ItemSink, LogRecord, Position, Positions};
+use tokio::task::JoinSet;
+
+use super::marker::{Contents, Marker, PROMOTION_RUN_ID, Progress};
+use super::snapshot::divide_snapshot;
+use super::target::{Promoted, Target};
+
+/// A call ends with the record that reaches this size.
+const CALL_BYTES: usize = 1 << 20;
+/// A request's argument is limited to 512 MiB. The slot of a larger record is copied in parts instead.
+const MAX_RECORD_BYTES: usize = 256 << 20;
+const FLUSH_BYTES: usize = 8 << 20;
+/// Each writes a part of the slots, on its own connections.
+const SINK_COUNT: usize = 4;
+
+#[derive(Clone, Copy)]
+struct SlotState {
+    /// As the standby has last confirmed it.
+    marker: Marker,
+    /// Its records are discarded until then.
+    awaits_snapshot: bool,
+}
+
+pub struct Writer {
+    pub target: Target,
+    pub slots: RangeInclusive<Slot>,
+    run_id: u64,
+    states: Mutex<BTreeMap<Slot, SlotState>>,
+    pub record_count: AtomicU64,
+}
+
+/// The calls for one slot that have not been sent.
+struct Calls {
+    pipeline: Pipeline,
+    /// After `pipeline`.
+    marker: Marker,
+    /// Of the next call, with the position that it reaches.
+    effects: Vec<u8>,
+    position: Option<Position>,
+    awaits_snapshot: bool,
+}
+
+impl Calls {
+    fn add_call(&mut self, target: &Target, marker: Marker, effects: &[u8]) {
+        target.add_call(&mut self.pipeline, &self.marker.to_string(), &marker.to_string(), effects);
+        self.marker = marker;
+    }
+
+    fn finish_records(&mut self, target: &Target) {
+        if let Some(position) = self.position.take() {
+            let effects = std::mem::take(&mut self.effects);
+            self.add_call(
+                target,
+                Marker { contents: Contents::At(position), ..self.marker },
+                &effects,
+            );
+        }
+    }
+}
+
+impl Writer {
+    pub fn new(target: Target, slots: RangeInclusive<Slot>) -> Self {
+        let run_id = rand::random_range(PROMOTION_RUN_ID + 1..=u64::MAX);
+        Self { target, slots, run_id, states: Mutex::default(), record_count: AtomicU64::new(0) }
+    }
+
+    /// Supersedes any earlier exporter of the slots.
+    pub async fn claim_slots(&self) -> Result<()> {
+        let markers = self.target.claim_markers(self.slots.clone(), self.run_id, |_| {}).await?;
+        let create_state = |(slot, marker): (Slot, Marker)| {
+            (slot, SlotState { marker, awaits_snapshot: marker.get_position().is_none() })
+        };
+        *self.states.lock() = markers.into_iter().map(create_state).collect();
+        Ok(())
+    }
+
+    /// Returns where reading continues.
+    pub fn get_positions(&self) -> Positions {
+        let states = self.states.lock();
+        states
+            .iter()
+            .map(|(&slot, state)| {
+                (slot, state.marker.get_position().filter(|_| !state.awaits_snapshot))
+            })
+            .collect()
+    }
+
+    pub fn needs_copy(&self) -> bool {
+        self.states.lock().values().any(|state| state.awaits_snapshot)
+    }
+
+    pub fn request_copy(&self, slot: Slot, reason: &str) {
+        tracing::warn!(slot, "{reason}; copying the slot again");
+        self.states.lock().entry(slot).and_modify(|state| state.awaits_snapshot = true);
+    }
+
+    fn start_calls(&self, slot: Slot) -> Calls {
+        let SlotState { marker, awaits_snapshot } = self.states.lock()[&slot];
+        Calls {
+            pipeline: Pipeline::new(slot),
+            marker,
+            effects: Vec::new(),
+            position: None,
+            awaits_snapshot,
+        }
+    }
+
+    /// Fails unless this process may still write to the slot of the marker `text`.
+    pub fn check_marker(&self, text: &str) -> Result<Marker> {
+        match Marker::parse(text, self.target.role_id) {
+            Some(marker) if marker.run_id == self.run_id => Ok(marker),
+            Some(Marker { run_id: PROMOTION_RUN_ID, .. }) => bail!(Promoted),
+            _ => bail!("another export has superseded this one"),
+        }
+    }
+
+    async fn execute_calls(&self, calls: impl IntoIterator<Item = Calls>) -> Result<()> {
+        let (mut pipelines, mut outcomes) = (Vec::new(), Vec::new());
+        for mut calls in calls {
+            calls.finish_records(&self.target);
+            if calls.pipeline.count_commands() > 0 {
+                outcomes.push((calls.pipeline.slot, calls.marker, calls.awaits_snapshot));
+                pipelines.push(calls.pipeline);
+            }
+        }
+        for ((slot, expected, awaits_snapshot), text) in
+            outcomes.into_iter().zip(self.target.execute_calls(&pipelines).await?)
+        {
+            let is_applied = text == expected.to_string();
+            let mut marker = expected;
+            if !is_applied {
+                self.check_marker(&text)?;
+                marker = self.reset_marker(slot, text).await?;
+                tracing::warn!(slot, "the standby differs from the source; copying the slot again");
+            }
+            self.states.lock().insert(
+                slot,
+                SlotState { marker, awaits_snapshot: awaits_snapshot || !is_applied },
+            );
+        }
+        Ok(())
+    }
+
+    /// Replaces this process's marker `text` with one that no earlier call expects.
+    async fn reset_marker(&self, slot: Slot, mut text: String) -> Result<Marker> {
+        loop {
+            let marker =
+                Marker { contents: Contents::generate_partial(), ..self.check_marker(&text)? };
+            let mut call = Pipeline::new(slot);
+            self.target.add_call(&mut call, &text, &marker.to_string(), &[]);
+            text = self.target.execute_calls(&[call]).await?.remove(0);
+            if text == marker.to_string() {
+                return Ok(marker);
+            }
+        }
+    }
+
+    pub async fn write_records(self: &Arc<Self>, records: Vec<LogRecord>) -> Result<()> {
+        let mut parts: [Vec<LogRecord>; SINK_COUNT] = Default::default();
+        records
+            .into_iter()
+            .for_each(|record| parts[usize::from(record.slot) % SINK_COUNT].push(record));
+        let mut tasks = JoinSet::new();
+        for records in parts.into_iter().filter(|records| !records.is_empty()) {
+            let mut sink = StandbySink::new(self.clone());
+            tasks.spawn(async move {
+                records.into_iter().try_for_each(|record| sink.add_record(record))?;
+                sink.finish().await
+            });
+        }
+        while let Some(result) = tasks.join_next().await {
+            result??;
+        }
+        Ok(())
+    }
+
+    /// Stores the time for a promotion, and reports it for the metric.
+    pub async fn write_progress(&self, complete_time_ms: u64, is_final: bool) -> Result<()> {
+        let (first_slot, last_slot) = self.slots.clone().into_inner();
+        let (mut calls, progress) = (
+            self.start_calls(first_slot),
+            Some(Progress { last_slot, complete_time_ms, is_final }),
+        );
+        calls.add_call(&self.target, Marker { progress, ..calls.marker }, &[]);
+        let numbers =
+            [self.target.role_id.get(), first_slot.into(), last_slot.into(), complete_time_ms]
+                .map(|number| number.to_string());
+        let words = ["STANDBY", "REPORT"].into_iter().chain(numbers.iter().map(String::as_str));
+        // One node needs the reports of all exporters.
+        let report = [Pipeline::from_command(0, &Vec::from_iter(words.map(str::as_bytes)))];
+        tokio::try_join!(self.execute_calls([calls]), self.target.execute_calls(&report)).map(drop)
+    }
+}
+
+/// Takes the items from one storage node, or a part of a batch.
+pub struct StandbySink {
+    writer: Arc<Writer>,
+    calls: BTreeMap<Slot, Calls>,
+    buffered_bytes: usize,
+    /// Of the snapshot that has not ended.
+    snapshot_effects: Vec<u8>,
+}
+
+impl StandbySink {
+    pub fn new(writer: Arc<Writer>) -> Self {
+        Self { writer, calls: BTreeMap::new(), buffered_bytes: 0, snapshot_effects: Vec::new() }
+    }
+
+    fn add_record(&mut self, LogRecord { slot, position, effects, .. }: LogRecord) -> Result<()> {
+        let writer = &self.writer;
+        let calls = self.calls.entry(slot).or_insert_with(|| writer.start_calls(slot));
+        if effects.len() > MAX_RECORD_BYTES {
+            writer.request_copy(slot, &format!("a write exceeds {MAX_RECORD_BYTES} bytes"));
+            calls.awaits_snapshot = true;
+        }
+        if calls.awaits_snapshot {
+            return Ok(());
+        }
+        for effect in decode_effects(&effects) {
+            let effect = effect?;
+            if !is_marker(effect.key) {
+                calls.effects.extend_from_slice(effect.encoded);
+            }
+        }
+        calls.position = Some(position);
+        if calls.effects.len() >= CALL_BYTES {
+            calls.finish_records(&writer.target);
+        }
+        self.buffered_bytes += effects.len();
+        writer.record_count.fetch_add(1, Relaxed);
+        Ok(())
+    }
+
+    fn add_snapshot(&mut self, slot: Slot, position: Position) -> Result<()> {
+        let calls = self.calls.entry(slot).or_insert_with(|| self.writer.start_calls(slot));
+        let mut parts =
+            divide_snapshot(&std::mem::take(&mut self.snapshot_effects))?.into_iter().peekable();
+        while let Some(part) = parts.next() {
+            let contents =
+                parts.peek().map_or(Contents::At(position), |_| Contents::generate_partial());
+            calls.add_call(&self.writer.target, Marker { contents, ..calls.marker }, &part);
+            self.buffered_bytes += part.len();
+        }
+        calls.awaits_snapshot = false;
+        Ok(())
+    }
+
+    async fn flush(&mut self) -> Result<()> {
+        self.buffered_bytes = 0;
+        self.writer.execute_calls(std::mem::take(&mut self.calls).into_values()).await
+    }
+}
+
+impl ItemSink for StandbySink {
+    type Output = ();
+
+    async fn add_item(&mut self, item: Item) -> Result<()> {
+        match item {
+            Item::SnapshotStart { .. } => self.snapshot_effects.clear(),
+            Item::Effects { effects, .. } => self.snapshot_effects.extend_from_slice(&effects),
+            Item::SnapshotEnd { slot, position } => self.add_snapshot(slot, position)?,
+            Item::Record(record) => self.add_record(record)?,
+        }
+        if self.buffered_bytes >= FLUSH_BYTES { self.flush().await } else { Ok(()) }
+    }
+
+    async fn finish(mut self) -> Result<()> {
+        self.flush().await
+    }
+}

@@ -1,0 +1,372 @@
+//! `tercet export --target` to another Tercet cluster, `tercet demote` and `tercet promote`.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::SystemTime;
+
+use rustix::process::Signal;
+use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, Role, Value, wait_until};
+
+use crate::contents::{describe_difference, read_contents, wait_for_equal_contents};
+use crate::data_set::*;
+use crate::support::*;
+
+const WRITE_ERROR: &str = "this cluster is a standby";
+const COMPLETE_TIME_METRIC: &str = "tercet_compute_standby_complete_timestamp_seconds";
+
+fn get_address(cluster: &Cluster) -> String {
+    cluster.get_addresses(Role::Compute).remove(0)
+}
+
+fn start_export(source: &Cluster, standby: &Cluster, flags: &[&str]) -> Tool {
+    let mut exporter =
+        Tool::spawn(source, &[&["export", "--target", &get_address(standby)], flags].concat());
+    exporter.wait_for_text("Following");
+    exporter
+}
+
+#[track_caller]
+fn assert_export_fails(source: &Cluster, target: &Cluster, flags: &[&str], expected_message: &str) {
+    let address = get_address(target);
+    assert_fails_with(
+        source.build_command(&[&["export", "--target", &address], flags].concat()),
+        expected_message,
+    );
+}
+
+fn start_two_clusters() -> [Cluster; 2] {
+    [(); 2].map(|()| Cluster::builder().compute_nodes(1).start())
+}
+
+#[track_caller]
+fn wait_for_reply(client: &mut ClusterClient, command: &str, expected: impl Into<Value>) {
+    let expected = expected.into();
+    wait_until(command, DEFAULT_TIMEOUT, || call_all(client, &[command])[0] == expected);
+}
+
+fn wait_for_equal_keys(source: &Cluster, standby: &Cluster) {
+    let mut client = standby.connect();
+    wait_for_equal_contents(&mut source.connect(), || read_contents(&mut client));
+}
+
+/// Appends the numbers from 0 on to 20 lists in turn, until one is refused. Returns the time of each reply.
+fn append_numbers(cluster: &Cluster, is_stopped: &AtomicBool) -> Vec<SystemTime> {
+    let mut client = cluster.connect();
+    let append = |number: usize| {
+        let reply = client
+            .try_call(["RPUSH", &format!("list:{}", number % 20), &number.to_string()])
+            .ok()?;
+        (reply.as_integer().is_some() && !is_stopped.load(Relaxed)).then(SystemTime::now)
+    };
+    (0..).map_while(append).collect()
+}
+
+/// Checks that each list is a prefix of what was appended, and returns the first number that is missing.
+fn find_first_missing_number(cluster: &Cluster) -> usize {
+    let mut client = cluster.connect();
+    let find_missing = |index: usize| {
+        let reply = client.call_until_success(["LRANGE", &format!("list:{index}"), "0", "-1"]);
+        let numbers = Vec::from_iter(
+            reply.as_array().unwrap().iter().map(|number| number.as_integer().unwrap() as usize),
+        );
+        assert!(
+            numbers.iter().copied().eq((index..).step_by(20).take(numbers.len())),
+            "{numbers:?}"
+        );
+        index + 20 * numbers.len()
+    };
+    (0..20).map(find_missing).min().unwrap()
+}
+
+#[test]
+fn standby_equals_the_source_through_faults_of_both_and_kills() {
+    let mut source = Cluster::builder().storage_nodes(6).start();
+    let mut standby = Cluster::builder().compute_nodes(2).env("TERCET_MAX_MEMORY", "2MiB").start();
+    let (mut client, mut workload) = (source.connect(), Workload::new(&source));
+    write_all_types(&mut client);
+    workload.send_commands();
+    let mut exporters =
+        ["0-7999", "8000-16383"].map(|slots| start_export(&source, &standby, &["--slots", slots]));
+    workload.run_with_faults(&mut source, |step| match step {
+        1 | 4 => standby.restart(standby.find_nodes(Role::Compute)[1]),
+        5 => _ = standby.add_node(Role::Compute, "c"),
+        _ => exporters[step % 2].restart(),
+    });
+    source.run_command(&["demote"]);
+    // Both sides then have their last contents.
+    standby.connect().call_until_success(["CONFIG", "SET", "import-clock-ms", "1"]);
+    let output = standby.run_command(&["promote", "--wait", "60s"]);
+    assert!(output.contains("It has every write of the source"), "{output}");
+    assert_eq!(
+        describe_difference(&read_contents(&mut client), &read_contents(&mut standby.connect())),
+        None
+    );
+    for exporter in &mut exporters {
+        exporter.assert_exit(0, "");
+        assert!(!exporter.read_log().contains("again"), "{}", exporter.read_log());
+    }
+}
+
+#[test]
+fn standby_serves_reads_and_changes_only_with_the_source() {
+    let [source, standby] = start_two_clusters();
+    let (mut client, mut standby_client) = (source.connect(), standby.connect());
+    call_all(&mut client, &["SET key value EX 9000", "PFADD sketch a b c", "RPUSH queue first"]);
+    let mut exporter = start_export(&source, &standby, &[]);
+    let mut connection = standby_client.connect_to_owner("key").unwrap();
+    let script = "redis.pcall('SET', KEYS[1], 'x') return 1";
+    for command in [
+        &["SET", "key", "x"][..],
+        &["DEL", "key", "queue"],
+        &["BLPOP", "queue", "0"],
+        &["FLUSHALL"],
+        // It executes on another thread.
+        &["SETRANGE", "key", "9000000", "x"],
+        &["EVAL", script, "1", "key"],
+    ] {
+        let reply = connection.call(command);
+        assert!(
+            reply.as_error().is_some_and(|error| error.contains(WRITE_ERROR)),
+            "{command:?}: {reply:?}"
+        );
+    }
+    for command in [&["INCR", "counter"][..], &["FLUSHALL"]] {
+        let reply = [&["MULTI"], command, &["EXEC"]].map(|command| connection.call(command));
+        assert!(format!("{:?}", reply[2]).contains(WRITE_ERROR), "{reply:?}");
+    }
+    assert!((8000..=9000).contains(&connection.call(["TTL", "key"]).as_integer().unwrap()));
+    assert_eq!(connection.call(["PFCOUNT", "sketch"]), Value::Integer(3));
+    wait_for_equal_keys(&source, &standby);
+
+    // The source has not expired the key, and renews it after its deadline has passed on the standby.
+    call_all(
+        &mut client,
+        &["CONFIG SET import-clock-ms 1000", "HSET session a 1", "PEXPIREAT session 2000"],
+    );
+    wait_for_reply(&mut standby_client, "PTTL session", Value::Integer(0));
+    call_all(&mut client, &["PERSIST session", "HSET session b 2", "CONFIG SET import-clock-ms 0"]);
+    wait_for_reply(&mut standby_client, "HLEN session", Value::Integer(2));
+
+    connection.send(["XREAD", "BLOCK", "0", "STREAMS", "events", "0"]).unwrap();
+    call_all(&mut client, &["XADD events 1-1 name value"]);
+    assert!(format!("{:?}", connection.receive().unwrap()).contains("1-1"));
+    for command in [&["HELLO", "3"][..], &["CLIENT", "TRACKING", "ON"], &["GET", "key"]] {
+        connection.call(command);
+    }
+    call_all(&mut client, &["FLUSHALL"]);
+    assert!(matches!(connection.receive().unwrap(), Value::Push(_)));
+    wait_for_equal_keys(&source, &standby);
+    exporter.stop();
+    assert!(!exporter.read_log().contains("again"), "{}", exporter.read_log());
+}
+
+#[test]
+fn planned_failover_and_the_way_back_lose_nothing() {
+    let [first, second] = start_two_clusters();
+    let mut exporter = start_export(&first, &second, &[]);
+    assert_fails_with(
+        second.build_command(&["promote", "--wait", "1s"]),
+        "the standby was not promoted",
+    );
+    assert_export_fails(&second, &first, &["--overwrite"], "promote the source first");
+    let acknowledged_count = std::thread::scope(|scope| {
+        let writer = scope.spawn(|| append_numbers(&first, &AtomicBool::new(false)).len());
+        wait_until("some writes", DEFAULT_TIMEOUT, || find_first_missing_number(&second) > 100);
+        first.run_command(&["demote"]);
+        second.run_command(&["promote", "--wait", "60s"]);
+        writer.join().unwrap()
+    });
+    exporter.assert_exit(0, "");
+    assert_eq!(find_first_missing_number(&second), acknowledged_count);
+    assert_eq!(second.connect().call(["DBSIZE"]), Value::Integer(20));
+    assert!(!first.run_command(&["status"]).contains("standby-"));
+
+    call_all(
+        &mut second.connect(),
+        &["DEL list:0", "SET written later", "SET expiring value PX 1"],
+    );
+    wait_for_reply(&mut second.connect(), "EXISTS expiring", Value::Integer(0));
+    assert_export_fails(&second, &first, &[], "it is demoted");
+    let mut exporter = start_export(&second, &first, &["--overwrite"]);
+    second.run_command(&["demote"]);
+    first.run_command(&["promote", "--wait", "60s"]);
+    exporter.assert_exit(0, "");
+    let contents = [&second, &first].map(|cluster| read_contents(&mut cluster.connect()));
+    assert_eq!(describe_difference(&contents[0], &contents[1]), None);
+    assert!(first.connect().call(["SET", "written", "again"]).is_ok());
+}
+
+#[test]
+fn unplanned_promotion_keeps_prefixes_and_fences_the_exporter() {
+    let [source, standby] = start_two_clusters();
+    let mut exporter = start_export(&source, &standby, &["--overwrite"]);
+    let node = standby.node(standby.find_nodes(Role::Compute)[0]);
+    assert_eq!(node.read_metric("tercet_compute_standby_following"), 1);
+    let (is_stopped, start) = (AtomicBool::new(false), SystemTime::now());
+    let (reply_times, output) = std::thread::scope(|scope| {
+        let writer = scope.spawn(|| append_numbers(&source, &is_stopped));
+        let start_seconds = start.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_secs();
+        wait_until("a later complete time", DEFAULT_TIMEOUT, || {
+            node.read_metric(COMPLETE_TIME_METRIC) > start_seconds + 1
+        });
+        exporter.send_signal(Signal::STOP);
+        let output = standby.run_command(&["promote", "--abandon-source"]);
+        is_stopped.store(true, Relaxed);
+        (writer.join().unwrap(), output)
+    });
+    let time =
+        output.split("acknowledged before ").nth(1).and_then(|rest| rest.split(".\n").next());
+    let complete_time = humantime::parse_rfc3339(time.expect(&output)).unwrap();
+    let missing_number = find_first_missing_number(&standby);
+    assert!(start < complete_time && complete_time <= reply_times[missing_number], "{output}");
+
+    let expected = read_contents(&mut standby.connect());
+    exporter.send_signal(Signal::CONT);
+    exporter.assert_exit(0, "");
+    exporter.restart();
+    exporter.assert_exit(1, "it has been promoted");
+    assert_eq!(describe_difference(&expected, &read_contents(&mut standby.connect())), None);
+    assert_eq!(node.read_metric("tercet_compute_standby_following"), 0);
+}
+
+#[test]
+fn undone_demotion_does_not_permit_a_promotion() {
+    let [source, standby] = start_two_clusters();
+    let mut exporter = start_export(&source, &standby, &[]);
+    source.run_command(&["demote"]);
+    let (mut client, marker_key) = (standby.connect(), tercet_loader::format_export_marker_key(0));
+    wait_until("the final progress", DEFAULT_TIMEOUT, || {
+        client.call_until_success(["GET", &marker_key]).as_str().unwrap().ends_with("true")
+    });
+    exporter.stop();
+    source.run_command(&["promote"]);
+    assert!(source.connect().call(["SET", "key", "value"]).is_ok());
+    assert_fails_with(
+        standby.build_command(&["promote", "--wait", "1s"]),
+        "the standby was not promoted",
+    );
+    exporter.restart();
+    wait_for_reply(&mut client, "GET key", "value");
+}
+
+#[test]
+fn superseded_exporter_changes_nothing() {
+    let [source, standby] = start_two_clusters();
+    let (mut client, mut standby_client) = (source.connect(), standby.connect());
+    let mut first = start_export(&source, &standby, &["--copy", "settings"]);
+    first.send_signal(Signal::STOP);
+    call_all(&mut client, &["RPUSH list 1"]);
+    start_export(&source, &standby, &[]).stop();
+    call_all(&mut client, &["RPUSH list 2", "CONFIG SET timeout 77"]);
+    first.send_signal(Signal::CONT);
+    first.assert_exit(1, "another export has superseded this one");
+    assert_eq!(standby_client.call(["LRANGE", "list", "0", "-1"]), Value::Array(vec!["1".into()]));
+    assert_eq!(
+        standby_client.call(["CONFIG", "GET", "timeout"]).get_field("timeout"),
+        Some(&"0".into())
+    );
+}
+
+#[test]
+fn unsuitable_target_is_refused_before_it_changes() {
+    let [source, target] = start_two_clusters();
+    assert_export_fails(&source, &source, &["--overwrite"], "it is the source cluster itself");
+    call_all(&mut target.connect(), &["SET key value"]);
+    assert_export_fails(&source, &target, &["--overwrite"], "it has keys");
+    assert_export_fails(&source, &target, &["--verify"], "needs Redis or Valkey");
+    assert_fails_with(target.build_command(&["promote"]), "neither a standby nor demoted");
+    let reply = target.connect().call(["STANDBY", "APPLY", "marker", "0", "", "new", ""]);
+    assert!(reply.as_error().unwrap().starts_with("NOTSTANDBY"));
+    for cluster in [&source, &target] {
+        assert!(cluster.connect().call(["SET", "other", "value"]).is_ok());
+    }
+    assert_eq!(target.connect().call(["DBSIZE"]), Value::Integer(2));
+}
+
+#[test]
+fn functions_users_and_settings_are_copied_on_request() {
+    let [source, standby] = start_two_clusters();
+    let (mut client, mut standby_client) = (source.connect(), standby.connect());
+    write_all_types(&mut client);
+    call_all(&mut client, &["ACL SETUSER old on >secret +@read ~*", "CONFIG SET timeout 77"]);
+    start_export(&source, &standby, &[]).stop();
+    assert_eq!(
+        call_all(&mut standby_client, &["ACL GETUSER old", "FUNCTION LIST"]),
+        [Value::Null, Value::Array(Vec::new())]
+    );
+
+    let _exporter = start_export(&source, &standby, &["--copy", "functions,users,settings"]);
+    let expected = call_all(&mut client, &["ACL GETUSER old"]).remove(0);
+    wait_for_reply(&mut standby_client, "ACL GETUSER old", expected);
+    call_all(
+        &mut client,
+        &["ACL DELUSER old", "ACL SETUSER new on >secret +@all ~*", "ACL SETUSER default -lolwut"],
+    );
+    source.run_command(&["demote"]);
+    standby.run_command(&["promote", "--wait", "60s"]);
+    let queries = ["ACL USERS", "ACL GETUSER new", "CONFIG GET timeout", "FCALL answer 1 session"];
+    assert_eq!(call_all(&mut standby_client, &queries), call_all(&mut client, &queries));
+    assert_eq!(standby_client.call(["LOLWUT"]).as_error(), None);
+}
+
+#[test]
+fn large_slot_is_copied_in_parts_and_again_after_a_gap() {
+    let builder = Cluster::builder().compute_nodes(1);
+    let source =
+        builder.env("TERCET_MAX_RETAINED_WAL", "0").env("TERCET_MEMTABLE_SIZE", "1MiB").start();
+    let (standby, mut client) = (Cluster::builder().compute_nodes(1).start(), source.connect());
+    for index in 0..100 {
+        let element = format!("{index}{}", "x".repeat(50_000));
+        for command in
+            [&["RPUSH", "{a}list"][..], &["SADD", "{a}set"], &["XADD", "{a}stream", "*", "name"]]
+        {
+            client.call_until_success([command, &[&element]].concat());
+        }
+    }
+    call_all(
+        &mut client,
+        &[
+            "XGROUP CREATE {a}stream group 0",
+            "XREADGROUP GROUP group consumer COUNT 2 STREAMS {a}stream >",
+            "XTRIM {a}stream MAXLEN 99",
+        ],
+    );
+    let mut exporter = start_export(&source, &standby, &[]);
+    wait_for_equal_keys(&source, &standby);
+    exporter.stop();
+    call_all(&mut client, &["DEL {a}set", "LPOP {a}list"]);
+    fill_log(&source);
+    exporter.restart();
+    wait_for_equal_keys(&source, &standby);
+}
+
+#[test]
+fn slot_that_differs_is_copied_again() {
+    let [source, standby] = start_two_clusters();
+    let (mut client, mut standby_client) = (source.connect(), standby.connect());
+    call_all(&mut client, &["RPUSH list 1"]);
+    let mut exporter = start_export(&source, &standby, &[]);
+    let role = standby_client.call(["STANDBY", "ROLE"]).as_array().unwrap()[1]
+        .as_str()
+        .unwrap()
+        .to_owned();
+    let key = tercet_loader::format_export_marker_key(tercet_resp::hash_slot(b"list"));
+    let marker = standby_client.call(["GET", &key]).as_str().unwrap().to_owned();
+    let mut apply = |effects: &[u8]| {
+        let header = ["STANDBY", "APPLY", &key, role.split(' ').next().unwrap(), &marker, &marker]
+            .map(str::as_bytes);
+        standby_client.call([&header[..], &[effects]].concat())
+    };
+    let encode_deletion = |key: &[u8]| {
+        let mut effects = Vec::new();
+        tercet_data::effect::EffectEncoder::new(&mut effects, 0, key).delete_key();
+        effects
+    };
+    for effects in [&b"\xff\xff"[..], &encode_deletion(b"other slot")] {
+        assert!(apply(effects).as_error().is_some());
+    }
+    assert_eq!(apply(&encode_deletion(b"list")), marker.as_str().into());
+    call_all(&mut client, &["RPUSH list 2"]);
+    exporter.wait_for_text("the standby differs from the source");
+    wait_for_reply(&mut standby_client, "LLEN list", Value::Integer(2));
+}
