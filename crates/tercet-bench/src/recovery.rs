@@ -122,6 +122,7 @@ pub fn measure_recovery(report: &Report, fault_offset: Duration) -> Vec<(&'stati
         ("collateral s", report.unaffected_timeline.sum_late_seconds(windows.clone())),
         ("first answer s", outages.map(|outage| outage.duration_seconds).fold(0.0, f64::max)),
         ("late before the fault s", sum_late_seconds_before(report, fault_offset)),
+        ("late afterwards s", merge_timelines(report).sum_late_seconds(windows.end..u32::MAX)),
         ("affected failures", report.affected_timeline.count_failures(windows.clone())),
         ("unaffected failures", report.unaffected_timeline.count_failures(windows)),
         ("TRYAGAIN replies", all.retry_counts.get("TRYAGAIN").copied().unwrap_or(0) as f64),
@@ -168,6 +169,7 @@ mod tests {
             ("recovery s", 0.15),
             ("collateral s", 0.05),
             ("late before the fault s", 0.05),
+            ("late afterwards s", 0.05),
             ("affected failures", 2.0),
             ("unaffected failures", 1.0),
         ] {

@@ -5,12 +5,14 @@ use std::time::{Duration, SystemTime};
 /// A takeover is over by then (P5). Later events belong to other moves.
 const MAX_TAKEOVER_DURATION: Duration = Duration::from_secs(10);
 
-/// Each step's measurement, and the message of its last event.
-const STEPS: [(&str, &str); 4] = [
-    ("step 1 elected s", "elected leader"),
-    ("step 2 assigned s", "taking slots over"),
-    ("step 3 claiming s", "claiming slots"),
-    ("step 4 served s", "serving slots"),
+/// Each step's measurement, the message of its last event, and the time after which events are ignored.
+const STEPS: [(&str, &str, Duration); 6] = [
+    ("step 1 elected s", "elected leader", MAX_TAKEOVER_DURATION),
+    ("step 2 assigned s", "taking slots over", MAX_TAKEOVER_DURATION),
+    ("step 3 claiming s", "claiming slots", MAX_TAKEOVER_DURATION),
+    ("step 4 served s", "serving slots", MAX_TAKEOVER_DURATION),
+    ("drained s", "all slots are handed off", Duration::MAX),
+    ("last move s", "serving slots", Duration::MAX),
 ];
 
 /// Returns the steps that `logs` show after `fault_time`.
@@ -18,11 +20,12 @@ pub(crate) fn measure_steps(logs: &[String], fault_time: SystemTime) -> Vec<(&'s
     let parse_event = |line| {
         let (time, message) = str::split_once(line, ' ')?;
         let offset = humantime::parse_rfc3339(time).ok()?.duration_since(fault_time).ok()?;
-        (offset < MAX_TAKEOVER_DURATION).then_some((offset, message))
+        Some((offset, message))
     };
     let events = Vec::from_iter(logs.iter().flat_map(|log| log.lines()).filter_map(parse_event));
-    let measure_step = |(name, expected): (&'static str, &str)| {
-        let matching = events.iter().filter(|(_, message)| message.contains(expected));
+    let measure_step = |(name, expected, limit): (&'static str, &str, Duration)| {
+        let matching =
+            events.iter().filter(|(offset, message)| *offset < limit && message.contains(expected));
         Some((name, matching.map(|(offset, _)| *offset).max()?.as_secs_f64()))
     };
     STEPS.into_iter().filter_map(measure_step).collect()
@@ -45,7 +48,7 @@ mod tests {
         let fault_time = humantime::parse_rfc3339("2027-01-31T12:00:10Z").unwrap();
         assert_eq!(
             measure_steps(&logs.map(str::to_owned), fault_time),
-            [("step 2 assigned s", 0.25), ("step 4 served s", 0.75)]
+            [("step 2 assigned s", 0.25), ("step 4 served s", 0.75), ("last move s", 20.0)]
         );
     }
 }

@@ -29,7 +29,7 @@ const IDLE_STORAGE_TIMEOUT: Duration = Duration::from_mins(1);
 /// Longer than the interval at which a storage node looks for background work.
 const IDLE_STORAGE_INTERVAL: Duration = Duration::from_millis(1200);
 /// Longer than a successor takes to learn of a hot key.
-const WARM_SUCCESSOR_INTERVAL: Duration = Duration::from_secs(9);
+const WARM_SUCCESSOR_INTERVAL: Duration = Duration::from_secs(12);
 
 pub struct TercetConfig<'a> {
     pub builder: ClusterBuilder,
