@@ -132,3 +132,19 @@ An O(1) RENAME needs the members of a large value to be stored under an ID that 
 
 It would not help BITOP or the STORE commands. Fields could instead share one effect, which saves the repeated key and hash, about 40%
 of the bytes, but leaves the ratio below 0.2. Neither was built.
+
+## Third round: confirmed reads, and other sizes
+
+The suite ran in zone mode with sizes that no earlier round had used: 300 keys of 200 elements of 90 B, and 20 keys of 3,000 elements of 300 B. The machine was busy,
+so only ratios below a half count.
+
+| Case | Ratio | Cause and change |
+|---|---|---|
+| GET of a long string | 0.03 | An artefact. A case's second round followed the writes, which had grown Tercet's values but not those of the peer without persistence. Reads now finish first |
+| SCAN of 20 keys; of 300 | 0.01; 0.19 | Each empty slot's lease is checked, which takes 17 ns. **Not changed:** a whole scan pays 0.3 ms for that, and a check for each lease would need a second record of which slots are fenced |
+| RENAME of 200 fields | 0.10 | **Not changed.** See below |
+| XPENDING of 10 entries | 0.18 | It was charged for the whole stream, and changed threads. So were XINFO, the geospatial searches, and BITCOUNT and BITPOS with a range. They are now charged for what they visit |
+| PUBLISH in MULTI or Lua | 0.24 to 0.31 | The pipeline waited for a task to publish each message. That task now first runs in the connection's turn |
+
+A RENAME effect was considered again. Successors that follow only hot keys, a key's history, a restore of one hash tag and the change feed all apply a key's effects without any other key, so each would
+need a second path. A rename logs what creating the value logged, so it at most doubles the cost of building a key and renaming it.

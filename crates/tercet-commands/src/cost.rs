@@ -10,6 +10,7 @@ use crate::arguments::resolve_index_range;
 use crate::handlers::json::cost::JsonExtent;
 use crate::handlers::sorted_set::range::{RangeKind, count_range_members};
 use crate::handlers::standby;
+use crate::key_parts::KeyPart;
 use crate::{AclCategories, CommandFlags, CommandSpec, KeyFlags};
 
 /// The unit of cost is about the time to copy a byte into new memory, so this is about 1 ms. A cost
@@ -64,6 +65,7 @@ pub(crate) enum Extent {
     /// Each element, once for each argument. A pattern can name any key of the slot.
     Sort,
     Json(JsonExtent),
+    Part(KeyPart),
 }
 
 impl Extent {
@@ -111,7 +113,9 @@ impl Extent {
             "standby|apply" => Self::Effects,
             "lcs" => Self::Product,
             "sort" | "sort_ro" => Self::Sort,
-            _ => JsonExtent::from_name(name).map_or(Self::AllKeys, Self::Json),
+            _ => (JsonExtent::from_name(name).map(Self::Json))
+                .or(KeyPart::from_name(name).map(Self::Part))
+                .unwrap_or(Self::AllKeys),
         }
     }
 }
@@ -158,7 +162,7 @@ impl CommandSpec {
         match self.extent {
             _ if self.flags.contains(CommandFlags::READONLY) => false,
             Extent::SetOptions => !arguments[3..].iter().any(|option| is_keyword(option, "get")),
-            Extent::AllKeys => {
+            Extent::AllKeys | Extent::Part(_) => {
                 self.name.ends_with("store")
                     || matches!(
                         self.name,
@@ -273,6 +277,7 @@ impl<'a> Estimate<'a> {
             Extent::Product => (self.measure_sources())
                 .map(|size| size.map_or(1, |size| size.memory_bytes))
                 .fold(2, usize::saturating_mul),
+            Extent::Part(part) => self.charge_part(part),
             Extent::Sort => self.charge_sort(),
             Extent::Json(extent) => extent.estimate_cost(self.table, self.now_ms, arguments),
         }
@@ -310,6 +315,17 @@ impl<'a> Estimate<'a> {
             return size.element_count * self.element_cost;
         }
         self.charge_elements(size, count_elements(size))
+    }
+
+    /// Finding the part can take as long as the command, so that is skipped for a small key.
+    fn charge_part(&self, part: KeyPart) -> usize {
+        let Some(size) = self.measure_key(self.arguments[part.get_key_index()]) else { return 0 };
+        let charge_elements = |count| self.charge_elements(size, count);
+        let whole_cost = charge_elements(ALL);
+        if whole_cost <= MAX_INLINE_COST / 2 {
+            return whole_cost;
+        }
+        part.estimate_cost(size, self.arguments, charge_elements).unwrap_or(ALL).min(whole_cost)
     }
 
     fn charge_intersection(&self) -> usize {

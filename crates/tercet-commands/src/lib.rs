@@ -22,6 +22,7 @@ mod flags;
 mod glob;
 mod handlers;
 mod introspection;
+mod key_parts;
 mod keys;
 mod long_double;
 mod lookup;

@@ -86,6 +86,11 @@ impl BitInterval {
     }
 }
 
+/// The number of whole bytes that the interval in `operands` covers, if that is valid.
+pub(crate) fn count_interval_bytes(bytes: &[u8], operands: &[&[u8]]) -> Option<usize> {
+    Some(BitInterval::parse(operands).ok()?.split_range(bytes)[1].len())
+}
+
 /// The baseline x86-64 instruction set has no population count.
 #[multiversion::multiversion(targets("x86_64+avx512vpopcntdq+popcnt", "x86_64+avx2+popcnt"))]
 fn count_ones(bytes: &[u8]) -> usize {

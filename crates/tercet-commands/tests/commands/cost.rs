@@ -44,6 +44,10 @@ const CHEAP_COMMANDS: &str = "\
     xreadgroup group g c count 10 streams x >|xclaim x g d 0 70000-1|xautoclaim x g d 0 0 count 10|\
     xdelex x ids 1 50001-1|xackdel x g ids 1 50002-1|xnack x g fail ids 1 50003-1|msetex 1 s v|\
     zmovemember z d members 1 777|pfadd p a|pfcount p|pfmerge p p|\
+    bitcount s 0 999|bitcount s -9 -1 bit|bitpos s 1 0 999|xpending x g|xpending x g - + 10 c|xinfo stream x|\
+    xinfo groups x|xinfo consumers x g|geosearch z frommember a byradius 9 km|georadius z 1 1 9 km|\
+    geosearchstore d z fromlonlat 1 1 bybox 9 9 km|georadius_ro z 1 1 9 km|georadiusbymember z a 9 km|\
+    georadiusbymember_ro z a 9 km|\
     json.get j $.o.7 l[9]|json.mget j j .o.7|json.resp j .o.7|json.type j|json.objlen j .o|json.arrlen j $.l|\
     json.strlen j .s|json.numincrby j $.o.7 1|json.nummultby j l[9] 2|json.toggle j $.b|json.set j $.o.a []|\
     json.mset j $.o.8 1 j $.l[8] 1|json.merge j $.o.9 {}|json.del j $.o.10|json.forget j l[0]|json.clear j .o.11|\
@@ -75,7 +79,7 @@ const OTHER_COMMANDS: &str = "\
     xreadgroup group g c streams x 0|xreadgroup group count 1 streams x >|xtrim x maxlen 0|\
     xtrim x minid 99999999|xtrim x maxlen ~ 0 limit 0|xadd x maxlen = 1 * f v|xsetid x 9999999999999|\
     xautoclaim x g d 0 0 count 9999999|xpending x g - + 99999999|xinfo stream x full count 0|\
-    xinfo groups x|xinfo consumers x g|xgroup create x new 0|xgroup createconsumer x g new|\
+    xpending x g idle 99999999 - + 1|bitcount s 1 -2|bitpos s 1 9|xgroup create x new 0|xgroup createconsumer x g new|\
     digest s|set s v ifdeq 0123456789abcdef|delex s ifdeq 0123456789abcdef|zmove z d byscore 0 +inf|\
     lmovem l d left left count 99999999 obo|blmovem l d left left 0 count 99999999 bulk|\
     bzmove z d min 0 count 99999999|xtrim x maxlen ~ 999999 acked|\

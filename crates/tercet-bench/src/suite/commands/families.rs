@@ -4,11 +4,11 @@
 /// The names and flags of a family's two data sets.
 type Sizes = [(&'static str, &'static str); 2];
 
-const SMALL: (&str, &str) = ("small", "--keys 10000 --members 16 --value-size 16");
-const ELEMENT_SIZES: Sizes = [SMALL, ("large", "--keys 8 --members 10000 --value-size 1024")];
+const SMALL: (&str, &str) = ("small", "--keys 7000 --members 24 --value-size 40");
+const ELEMENT_SIZES: Sizes = [SMALL, ("large", "--keys 12 --members 9000 --value-size 700")];
 /// For commands that visit a whole value, of which a full pipeline would outlast the measurement.
 const WHOLE_VALUE_SIZES: Sizes =
-    [SMALL, ("large", "--keys 50 --members 2000 --value-size 32 --pipeline 1")];
+    [SMALL, ("large", "--keys 40 --members 3000 --value-size 24 --pipeline 1")];
 
 /// Loaded into each cluster. RESTORE needs a payload, which a template cannot contain.
 pub(super) const FUNCTION_LIBRARY: &str = "#!lua name=benchmark

@@ -1,5 +1,7 @@
 //! GEOSEARCH, GEOSEARCHSTORE and the GEORADIUS commands.
 
+use std::ops::Range;
+
 use tercet_data::SortedSetView;
 use tercet_resp::ReplyWriter;
 
@@ -10,7 +12,7 @@ use crate::arguments::{Options, parse_count, parse_double};
 use crate::handlers::sorted_set::{copy_entries, store_entries};
 use crate::{CommandError, CommandResult, Context};
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Syntax {
     Radius { allows_store: bool },
     RadiusByMember { allows_store: bool },
@@ -187,23 +189,31 @@ impl<'a> Query<'a> {
             + usize::from(self.includes_point)
     }
 
-    fn find_matches<'s>(&self, set: Option<SortedSetView<'s>>) -> Vec<Match<'s>> {
-        let (Some(set), Some(center)) = (set, self.center) else {
-            return Vec::new();
-        };
+    fn find_candidate_ranks(
+        &self,
+        set: SortedSetView,
+        center: Point,
+    ) -> impl Iterator<Item = Range<usize>> {
         let score_ranges = match (&self.polygon, self.shape) {
             (Some(polygon), _) => polygon.find_score_ranges(center),
             (None, shape) => shape.map_or(Vec::new(), |shape| shape.find_score_ranges(center)),
+        };
+        let find_rank = move |limit| set.partition_point(|score, _| score < limit);
+        score_ranges.into_iter().map(move |scores| find_rank(scores.start)..find_rank(scores.end))
+    }
+
+    fn find_matches<'s>(&self, set: Option<SortedSetView<'s>>) -> Vec<Match<'s>> {
+        let (Some(set), Some(center)) = (set, self.center) else {
+            return Vec::new();
         };
         let compute_distance_within = |point| match &self.polygon {
             Some(polygon) => polygon.contains_point(point).then(|| center.compute_distance(point)),
             None => self.shape?.compute_distance_within(center, point),
         };
         let count = self.count.unwrap_or(usize::MAX);
-        let find_rank = |limit| set.partition_point(|score, _| score < limit);
-        let mut matches: Vec<_> = score_ranges
-            .into_iter()
-            .flat_map(|scores| set.range(find_rank(scores.start)..find_rank(scores.end)))
+        let mut matches: Vec<_> = self
+            .find_candidate_ranks(set, center)
+            .flat_map(|ranks| set.range(ranks))
             .filter_map(|(member, score)| {
                 let distance_meters = compute_distance_within(Point::from_score(score))?;
                 Some(Match { member, score, distance_meters })
@@ -237,6 +247,17 @@ impl<'a> Query<'a> {
             write_point(reply, Point::from_score(entry.score));
         }
     }
+}
+
+/// The number of members that a valid search by radius or box examines.
+pub(crate) fn count_candidates(
+    set: SortedSetView,
+    arguments: &[&[u8]],
+    syntax: Syntax,
+) -> Option<usize> {
+    let query =
+        Query::parse(arguments, syntax, Some(set)).ok().filter(|query| query.polygon.is_none())?;
+    Some(query.find_candidate_ranks(set, query.center?).map(|ranks| ranks.len()).sum())
 }
 
 pub(crate) fn execute_search(
