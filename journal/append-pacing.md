@@ -7,8 +7,9 @@ confirmations a second, and set a timer 2,600 times. That kept one event loop ne
 
 ## Design
 
-**Appends.** While the records of a replica's last message are uncommitted, later ones wait for up to 0.8 ms. The two remote replicas take turns,
-so a record waits at most 0.4 ms for the first of them. The local replica's longer wait is hidden by the round trip between zones.
+**Appends.** While the records of a replica's last message are uncommitted, later ones wait for an interval. That is the nearest replica's *lead*,
+the difference between the two shortest round trips of lease renewals, and at most 0.8 ms. So that replica's wait delays no commit. The other two take turns,
+so a record waits at most half of the interval for the first of them. With 64 uncommitted records the interval is 0.8 ms whatever the round trips are.
 
 - A single client, and a node with few writes, never wait.
 - No rule detects a late replica. If one stalls, the other two have each record within 0.8 ms.
@@ -17,7 +18,9 @@ so a record waits at most 0.4 ms for the first of them. The local replica's long
 **One timer** serves appends and confirmations. An event loop sends what is due at the end of each round, so after 64 such sends in a row the timer
 is set 1 ms late instead of 0.15 ms, so it expires at most 1,000 times a second.
 
-**Quorum reads** ask the local replica only as often as half of its lead over the remote one requires.
+**Quorum reads, and writes with a TTL,** wait for another zone anyway, so they ask the local replica at intervals of half of its lead.
+
+**Packed records.** Between zones, the fields of a record's 32-byte header are variable-length integers, and the message has the sum of the records' checksums.
 
 ## What each change gains
 
@@ -53,8 +56,33 @@ nothing else (steal under 0.5%). Figures are medians of three or four alternatin
 **The trade-off.** Pacing adds 0.2 ms to a write under load. It saves 6 µs per operation, nearly half of the packets between nodes, and 0.04 ms for each read,
 and reads are four fifths of the operations.
 
+## Bytes between zones
+
+One compute node at 25,000 operations per second, from the counters of its two remote append connections, with 52 bytes of TCP and IP headers for each packet.
+
+| | Messages out; packets in both directions, per second and link | Payload out; in, kB/s | Bytes per operation |
+|---|---|---|---|
+| Before | 3,530; 7,110 | 776; 54 | 96 |
+| Paced | 1,210; 2,460 | 752; 38 | 73 |
+| Paced and packed | 1,360; 2,870, on a busier machine | 645; 40 | 67, or 65 at the rate above |
+
+The effects alone are 45 bytes for two zones. What remains is 10 bytes of TCP and IP, 5 of record headers, and 5 of acknowledgements and commit LSNs.
+The last could be implied by the position in the stream, but they are what the replica's state machine and its models are built on.
+
+## Not built, or not kept
+
+- **A lazy third replica** (a prototype, never measured on a quiet machine) gets a batch every 4 ms, while the other two get each record at once. It sends more messages than turns do,
+  needs a latency estimate, a hedge and a rule that suspends it, and leaves one replica 4 ms behind for fetches and takeovers.
+- **A lazy local replica** would close the [short TTL after a frozen zone](fixes/frozen-zone-short-ttl.md) only if it got each record after the commit. Every commit would then wait for the farther
+  zone, and the replica that serves fetches would always be behind.
+- **Records in the confirmation message** would save the 1,250 local append messages and their acknowledgements, an estimated 3 µs per operation. The append thread blocks
+  on its WAL write and TCP bounds its queue, so a stalled disk or a large record would delay confirmations.
+- **The replica's clock in acknowledgements** would remove the renewals of writes with a TTL. Where there are reads, those writes share the reads' renewals and cost nothing.
+- **Compressing appends** would save more on real values. It would let an observer of encrypted traffic learn about one user's data from the length that another's adds.
+
 ## Wrong guesses
 
+- A fixed interval of 0.8 ms, ended early by a commit, looked free on loopback. It cost 2 to 16 closed-loop writers 30% of their throughput, since all but the first waited for a whole commit.
 - Timers looked cheap. On this virtual machine, setting one and its expiry each leave the guest, and 3,000 a second cost 8 µs per operation.
 - Fewer messages were expected to mean fewer WAL writes. A storage node has three owners, whose messages do not coincide, so its WAL writes stayed at about 1,400 a second.
   With one compute node on three storage nodes they halve, which is why prototypes on that layout promised more.

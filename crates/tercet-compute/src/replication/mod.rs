@@ -269,7 +269,7 @@ impl Replicator {
     pub fn update_liveness(&self, are_event_loops_advancing: bool) {
         self.shared.leases.is_suspended.store(!are_event_loops_advancing, Relaxed);
         self.shared.leases.wake_waiters();
-        self.shared.appender.set_round_trips(&BTreeMap::from_iter(self.collect_round_trips()));
+        self.shared.appender.set_round_trips(&BTreeMap::from_iter(self.collect_response_delays()));
     }
 
     /// A sample of the commits since the last call.
