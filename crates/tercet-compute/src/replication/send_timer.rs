@@ -85,7 +85,9 @@ impl SendTimer {
         if due_time_ns.load(SeqCst) > now.0 {
             return false;
         }
-        let is_punctual = now < Time(due_time_ns.swap(NEVER, SeqCst)) + self.get_slack();
+        let expiry = Time(due_time_ns.swap(NEVER, SeqCst)) + self.get_slack();
+        // A reactor is late only if it was busy, which a timer does not change.
+        let is_punctual = now < expiry || is_send_scheduled();
         let count = self.punctual_count.load(Relaxed).saturating_add(1);
         self.punctual_count.store(if is_punctual { count } else { 0 }, Relaxed);
         true
