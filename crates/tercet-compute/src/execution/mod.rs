@@ -617,9 +617,11 @@ impl Execution {
         if !std::mem::take(&mut self.has_relative_deadline) {
             return None;
         }
-        let Confirmation { arrival, start_time, .. } = self.start_confirmation()?;
+        let slot = self.locked_slot.as_ref()?;
+        let arrival = slot.unconfirmed_arrival?;
+        slot.log.request_write_confirmation(arrival);
         // A stall that the commit survives must not fail the confirmation.
-        let start_time = start_time + COMMIT_TIMEOUT;
+        let start_time = read_time() + COMMIT_TIMEOUT;
         Some(Confirmation { arrival, start_time, deadline_offset: self.clock_offset })
     }
 }
