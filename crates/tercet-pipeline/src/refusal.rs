@@ -21,7 +21,7 @@ pub struct RequestHistory {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RefusalContext {
     pub history: RequestHistory,
-    /// The request is a write that may have waited in this node during a pause and a takeover, so its
+    /// The request is a write that may have waited in this node during a takeover, so its
     /// retry could follow the client's later writes.
     pub may_be_overtaken: bool,
     /// The request is a part of a transaction, which has one slot and one outcome.
@@ -145,8 +145,7 @@ impl PipelineState {
             history: self.get_history(profile),
             may_be_overtaken: request.may_write
                 && profile.leaves_silent_node
-                && self.route.backlog.may_predate_loss(host.get_last_loss_time())
-                && !host.are_requests_recent(now),
+                && self.route.backlog.may_predate_loss(host.get_last_loss_time()),
             is_transaction: request.is_transaction,
             is_target_down: host.is_target_down(cause),
             needs_ask: matches!(*cause, Refusal::Moved { slot, .. } if self.needs_ask_redirect(host, slot, now)),

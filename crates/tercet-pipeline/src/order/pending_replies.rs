@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use tercet_commands::{CommandError, Refusal};
 use tercet_log::{Slot, Time};
 
-use super::{PrecedingWrite, SlotScope};
+use super::SlotScope;
 use crate::{ClientProfile, Host, PipelineState, RefusalContext, RequestHistory};
 
 /// What a connection has executed behind its pending replies. Unlike [`PipelineState`], it belongs to
@@ -45,7 +45,6 @@ pub struct PendingRequest {
 #[derive(Default)]
 pub struct FailurePass {
     causes: BTreeMap<Slot, Refusal>,
-    written_slot: Option<Slot>,
 }
 
 impl PendingReplies {
@@ -130,12 +129,6 @@ impl PendingReplies {
         is_target_down: impl FnOnce(&Refusal) -> bool,
     ) -> Option<CommandError> {
         let slot = request.slot;
-        let mut history = request.history;
-        if pass.written_slot == Some(slot) {
-            history.preceding_write = PrecedingWrite::Adjacent;
-        }
-        pass.written_slot =
-            (history.preceding_write != PrecedingWrite::None || request.is_write).then_some(slot);
         let error = match pass.causes.get(&slot) {
             Some(cause) => cause.clone().into(),
             None => self.limit_retries(profile, request, failure?),
@@ -146,7 +139,8 @@ impl PendingReplies {
         pass.causes.insert(slot, cause.clone());
         self.causes.insert(slot, cause.clone());
         let is_target_down = is_target_down(cause);
-        let context = RefusalContext { history, is_target_down, ..Default::default() };
+        let context =
+            RefusalContext { history: request.history, is_target_down, ..Default::default() };
         Some(profile.choose_error(cause, context))
     }
 

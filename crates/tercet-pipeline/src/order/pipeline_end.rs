@@ -67,8 +67,8 @@ pub struct TurnActions {
 
 struct Barrier {
     start: Time,
-    /// The required gap shrinks from this time on. A read that ends inside a request, as those of a
-    /// long pipeline do, postpones it.
+    /// The required gap shrinks from this time on. Input that ends inside a request, as that of a
+    /// long pipeline does, postpones it.
     shrink_start: Time,
     /// The arrival of the latest request that has prolonged the barrier.
     last_arrival: Time,
@@ -238,7 +238,7 @@ impl PipelineEnd {
             barrier.shrink_start = barrier.shrink_start.max(full_gap_time);
         }
         if let Some(barrier) = self.barrier.as_mut().filter(|_| has_partial_request) {
-            barrier.shrink_start = barrier.shrink_start.max(arrival);
+            barrier.shrink_start = barrier.shrink_start.max(now);
         }
         must_close
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::client::Entry;
 use crate::cluster::Cluster;
 use crate::library::RetryRule;
-use crate::request::{Command, Reply, Request};
+use crate::request::{Command, Reply, Request, View};
 use crate::scenario::Scenario;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,13 +62,23 @@ pub fn check_history(
         // A call that is repeated after a closed connection can see, or follow, its own first attempt.
         let was_unanswered = entries.iter().any(|entry| entry.was_unanswered);
         // A retry window orders only writes.
-        let is_scattered = library.rule == RetryRule::EachOnRandomNode && entry.send_count > 1;
+        let is_scattered = library.rule == RetryRule::EachOnRandomNode
+            && (scenario.is_idle || entries.iter().any(|entry| entry.send_count > 1));
         let (request, reply) = (*request, reply.as_ref().unwrap());
         let last_write = last_writes.get(&(request.caller, request.slot)).copied();
         let is_in_order = match (request.command, reply) {
-            (Command::Read | Command::LargeRead, &Reply::Success(value)) => {
-                is_scattered
-                    || (value >= last_write && (was_unanswered || value < Some(request.id)))
+            (
+                Command::Read | Command::LargeRead,
+                &Reply::Success(View { last_write: value, log_length }),
+            ) => {
+                let is_not_newer = |other: &Entry| match other.reply {
+                    Some(Reply::Success(view)) if other.request.slot == request.slot => {
+                        other.request.id > request.id || view.log_length <= log_length
+                    }
+                    _ => true,
+                };
+                let is_current = value < Some(request.id) && entries.iter().all(is_not_newer);
+                is_scattered || (value >= last_write && (was_unanswered || is_current))
             }
             (Command::Publish, Reply::Success(_)) => {
                 let message = cluster.messages.iter().find(|message| message.0 == request).unwrap();
@@ -83,17 +93,19 @@ pub fn check_history(
             return Err(Violation::UndocumentedError(request));
         }
         let is_successful = reply.is_success();
-        if !is_successful && !scenario.allows_errors {
+        if !is_successful && *reply != Reply::Null && !scenario.allows_errors {
             return Err(Violation::Failed(request));
         }
         if *had_stale_refusal && !scenario.allows_stale_refusals {
             return Err(Violation::StaleRefusal(request));
         }
         let is_known = is_successful || !(was_unanswered || reply.has_unknown_outcome());
-        if request.is_write() && is_known && is_successful != executed_ids.contains(&request.id) {
+        let has_written = matches!(reply, Reply::Success(_));
+        let is_known = is_known && (has_written || !was_unanswered);
+        if request.is_write() && is_known && has_written != executed_ids.contains(&request.id) {
             return Err(Violation::WrongOutcome(request));
         }
-        if request.is_write() && is_successful {
+        if request.is_write() && has_written {
             last_writes.insert((request.caller, request.slot), request.id);
         }
     }

@@ -58,6 +58,14 @@ struct Connection {
     close_time: Option<Time>,
 }
 
+impl Connection {
+    fn new(scenario: Scenario, node: NodeIndex, now: Time) -> Self {
+        let (inputs, outputs, unanswered_requests) = Default::default();
+        let session = Session::new(scenario, node, now);
+        Self { session, inputs, outputs, unanswered_requests, close_time: None }
+    }
+}
+
 /// A caller, which is 0 if they share their connections, and a node.
 type ConnectionKey = (usize, NodeIndex);
 
@@ -69,6 +77,8 @@ pub struct Client {
     connections: BTreeMap<ConnectionKey, Connection>,
     owners: Vec<NodeIndex>,
     known_version: u64,
+    /// It is still in the map, but has closed an idle connection.
+    dropped_node: Option<NodeIndex>,
     /// Requests that are sent to a random node at these times.
     scattered_retries: VecDeque<(Time, Request)>,
     /// The calls as the application has seen them.
@@ -77,13 +87,18 @@ pub struct Client {
 
 impl Client {
     pub fn new(scenario: Scenario, cluster: &Cluster) -> Self {
+        let make_connection = |node| ((0, node), Connection::new(scenario, node, cluster.now));
         Self {
             scenario,
-            callers: Callers::new(scenario),
+            callers: Callers::new(scenario, cluster.now),
             calls: BTreeMap::new(),
-            connections: BTreeMap::new(),
+            connections: (0..NODE_COUNT)
+                .filter(|_| scenario.is_idle)
+                .map(make_connection)
+                .collect(),
             owners: (0..SLOT_COUNT).map(|slot| cluster.get_owner(slot)).collect(),
             known_version: 0,
+            dropped_node: None,
             scattered_retries: VecDeque::new(),
             finished_calls: Vec::new(),
         }
@@ -132,13 +147,12 @@ impl Client {
     }
 
     fn follow_notification(&mut self, cluster: &Cluster) {
-        let is_notified = match self.scenario.library.notification {
-            Notification::None => false,
-            Notification::Takeovers => (0..NODE_COUNT).any(|node| cluster.has_failed(node)),
-            Notification::AllMoves => true,
+        let notified_version = match self.scenario.library.notification {
+            Notification::None => 0,
+            Notification::Takeovers => cluster.takeover_version,
+            Notification::AllMoves => cluster.topology_version,
         };
-        if is_notified
-            && cluster.topology_version > self.known_version
+        if notified_version > self.known_version
             && cluster.now >= cluster.topology_time + NOTIFICATION_DELAY
         {
             self.reload_map(cluster);
@@ -198,7 +212,10 @@ impl Client {
             self.handle_reply(cluster, request, reply);
         }
         if let Some(connection) = is_closed.then(|| self.connections.remove(&key)).flatten() {
-            self.reload_map(cluster);
+            match self.scenario.is_idle {
+                true => self.dropped_node = Some(node),
+                false => self.reload_map(cluster),
+            }
             self.callers.handle_close(key);
             for request in connection.unanswered_requests {
                 self.handle_reply(cluster, request, Reply::Closed);
@@ -206,14 +223,10 @@ impl Client {
         }
     }
 
-    /// Splits the requests into two segments at random, between which no other caller writes.
+    /// Splits the requests into up to three segments at random, between which no other caller writes.
     fn send_retries(&mut self, cluster: &mut Cluster, id: RequestId) {
         let call = self.calls.get_mut(&id).unwrap();
         let indexes = std::mem::take(&mut call.retries);
-        let split_index = cluster.generator.random_range(1..=2 * indexes.len());
-        let is_inside_request = cluster.generator.random_bool(0.1);
-        let max_gap_ms = if is_inside_request { 200 } else { self.scenario.max_gap_ms };
-        let gap = cluster.draw_time(max_gap_ms).duration_since(cluster.now);
         call.attempt_count += 1;
         let first_slot = call.entries[indexes[0]].request.slot;
         let redirect = call.entries.iter().find_map(|entry| entry.reply.as_ref()?.find_redirect());
@@ -232,10 +245,29 @@ impl Client {
             entry.send_time = cluster.now;
             (entry.node, library.make_retry(entry.request, reply.as_ref()))
         }));
+        // One gap between two requests, and one inside a request.
+        let mut unused_gaps = [true; 2];
         for (index, (node, request)) in attempts.into_iter().enumerate() {
-            let is_split = index == split_index;
-            let gap = if is_split { gap } else { Duration::ZERO };
-            self.send_request(cluster, node, request, gap, is_split && is_inside_request);
+            let is_fragmented = cluster.generator.random_bool(0.2);
+            let is_split = index > 0
+                && cluster.generator.random_bool(0.25)
+                && std::mem::take(&mut unused_gaps[usize::from(is_fragmented)]);
+            let is_fragmented = is_split && is_fragmented;
+            let max_gap_ms =
+                self.scenario.max_gap_ms * if is_fragmented { 5 } else { is_split.into() };
+            let gap = cluster.draw_time(max_gap_ms).duration_since(cluster.now);
+            let node = self.find_connected_node(cluster, node);
+            self.send_request(cluster, node, request, gap, is_fragmented);
+        }
+    }
+
+    /// A library that retries on random nodes also picks one in place of a node that has closed.
+    fn find_connected_node(&self, cluster: &mut Cluster, node: NodeIndex) -> NodeIndex {
+        match self.dropped_node {
+            Some(dropped_node) if dropped_node == node => {
+                (node + cluster.generator.random_range(1..NODE_COUNT)) % NODE_COUNT
+            }
+            _ => node,
         }
     }
 
@@ -249,19 +281,14 @@ impl Client {
         is_fragmented: bool,
     ) {
         let (now, key) = (cluster.now, (self.scenario.library.find_pool(request.caller), node));
-        let connection = self.connections.entry(key).or_insert_with(|| Connection {
-            session: Session::new(self.scenario, node, now),
-            inputs: VecDeque::new(),
-            outputs: VecDeque::new(),
-            unanswered_requests: VecDeque::new(),
-            close_time: None,
-        });
+        let connect = || Connection::new(self.scenario, node, now);
+        let connection = self.connections.entry(key).or_insert_with(connect);
         let previous_arrival = connection.inputs.back().map_or(now, |entry| entry.0);
         if is_fragmented {
             cluster.record_event("partial request");
             connection.inputs.push_back((previous_arrival.max(now + LATENCY), Input::Fragment));
         }
-        let arrival = previous_arrival.max(now + LATENCY + gap);
+        let arrival = previous_arrival.max(now + LATENCY) + gap;
         connection.inputs.push_back((arrival, Input::Request(request)));
         connection.unanswered_requests.push_back(request);
         let delay = arrival.duration_since(now);
@@ -270,12 +297,15 @@ impl Client {
 
     fn reload_map(&mut self, cluster: &Cluster) {
         self.owners = (0..SLOT_COUNT).map(|slot| cluster.get_owner(slot)).collect();
-        self.known_version = cluster.topology_version;
+        (self.known_version, self.dropped_node) = (cluster.topology_version, None);
     }
 
     fn handle_reply(&mut self, cluster: &mut Cluster, request: Request, reply: Reply) {
         let (library, redirect) = (self.scenario.library, reply.find_redirect());
         redirect.inspect(|&(slot, node)| self.owners[usize::from(slot)] = node);
+        if redirect.is_some() && self.dropped_node.is_some() {
+            self.reload_map(cluster);
+        }
         // Lettuce's adaptive refresh has a rate limit.
         let is_self_redirect = redirect.is_some_and(|(slot, node)| cluster.get_owner(slot) != node);
         if is_self_redirect
@@ -310,7 +340,8 @@ impl Client {
             return;
         }
         call.retries = library.rule.select_retries(&call.entries);
-        let max_milliseconds = if cluster.generator.random_bool(0.6) { 0 } else { 120 };
+        let max_milliseconds =
+            if cluster.generator.random_bool(0.6) { 0 } else { self.scenario.max_delay_ms };
         call.send_time = cluster.draw_time(max_milliseconds);
         if call.retries.is_empty()
             || !may_retry

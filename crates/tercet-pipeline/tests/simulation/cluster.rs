@@ -6,23 +6,22 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use tercet_commands::Refusal;
 use tercet_log::{NodeId, Slot, Time};
 use tercet_pipeline::{BACKLOG_DURATION, Handoff, SlotObstacle};
 
 use crate::library::{Library, RetryRule};
-use crate::request::{Request, RequestId};
+use crate::request::{Command, Reply, Request, RequestId, View};
 use crate::scenario::Coverage;
 
 pub const NODE_COUNT: usize = 3;
 pub const SLOT_COUNT: Slot = 5;
 
-/// An owner admits requests for this long after it has last reached its storage.
-const LEASE_DURATION: Duration = Duration::from_millis(300);
 const RESTART_DURATION: Duration = Duration::from_millis(1500);
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(700);
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(300);
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A stopping node exits once it has neither forwarded nor redirected for this long.
 const EXIT_DELAY: Duration = Duration::from_secs(1);
@@ -132,6 +131,8 @@ pub struct Cluster {
     pub loss_times: [Time; NODE_COUNT],
     pub topology_version: u64,
     pub topology_time: Time,
+    /// The latest version that is due to a takeover.
+    pub takeover_version: u64,
     /// Until then, each node may find requests that have waited in a pause.
     pub backlog_ends: [Time; NODE_COUNT],
     /// The transactions that have executed without their WATCH.
@@ -147,8 +148,10 @@ pub struct Cluster {
     use_times: [(Cell<Time>, Cell<Time>); NODE_COUNT],
     /// Otherwise a fault that closes no connection opens no retry window, which would hide other errors.
     has_scattered_retries: bool,
+    /// An owner admits requests for this long after it has last reached its storage.
+    pub lease_duration: Duration,
     /// Otherwise a read needs no confirmation while no write is pending.
-    confirms_reads: bool,
+    pub confirms_reads: bool,
 }
 
 pub fn make_redirect(slot: Slot, node: NodeIndex) -> Refusal {
@@ -178,6 +181,7 @@ impl Cluster {
             loss_times: [Time(0); NODE_COUNT],
             topology_version: 0,
             topology_time: Time(0),
+            takeover_version: 0,
             backlog_ends: [Time(0); NODE_COUNT],
             unguarded_transactions: Vec::new(),
             fault_time: Time(0),
@@ -187,6 +191,7 @@ impl Cluster {
             node_fault: None,
             use_times: Default::default(),
             has_scattered_retries: library.rule == RetryRule::EachOnRandomNode,
+            lease_duration: Duration::from_millis(*[3, 20, 300].choose(&mut generator).unwrap()),
             confirms_reads: generator.random_bool(0.8),
             generator,
         }
@@ -260,12 +265,15 @@ impl Cluster {
             Fault::ForwarderCrash => Fault::Crash,
             fault => fault,
         };
+        let is_short = self.generator.random_bool(0.5);
         let end = self.draw_time(match fault {
             Fault::Handoff | Fault::Stop | Fault::Crash | Fault::ForwarderCrash => 0,
             Fault::Takeover | Fault::Pause | Fault::Eviction | Fault::LongScript => 600,
+            Fault::StorageOutage if is_short => 700,
             Fault::StorageOutage => 2500,
         });
-        for (index, slot) in self.slots.iter_mut().enumerate() {
+        for index in 0..self.slots.len() {
+            let slot = &self.slots[index];
             if matches!(slot.phase, Phase::Healthy)
                 && (index == first_slot || (is_node_wide && slot.owner == owner))
             {
@@ -273,9 +281,29 @@ impl Cluster {
                 let min_offset = usize::from(fault != Fault::Takeover);
                 let successor =
                     (owner + self.generator.random_range(min_offset..NODE_COUNT)) % NODE_COUNT;
-                slot.phase = Phase::Faulty { fault, start: now, end, successor };
+                self.start_slot_fault(index, fault, end, successor);
             }
         }
+    }
+
+    pub fn start_slot_fault(
+        &mut self,
+        index: usize,
+        fault: Fault,
+        end: Time,
+        successor: NodeIndex,
+    ) {
+        self.slots[index].phase = Phase::Faulty { fault, start: self.now, end, successor };
+    }
+
+    /// No node serves the slot from now on.
+    pub fn remove_owner(&mut self, index: usize) {
+        self.slots[index].phase = Phase::Unowned { is_planned: false, end: ONGOING, successor: 0 };
+    }
+
+    /// Skips the drain of [`Fault::Stop`].
+    pub fn stop_node(&mut self, node: NodeIndex) {
+        self.node_fault = Some((node, NodeFault::Stopping { start: self.now }));
     }
 
     fn find_node_fault(&self, node: NodeIndex) -> Option<NodeFault> {
@@ -399,6 +427,9 @@ impl Cluster {
                 slot.handoff =
                     is_planned.then_some(Handoff { source: NodeId(owner as u32), time: now });
                 (self.topology_version, self.topology_time) = (self.topology_version + 1, now);
+                if !is_planned {
+                    self.takeover_version = self.topology_version;
+                }
                 self.add_trace(|| format!("slot {index} has moved to node {successor}"));
                 for node in 0..NODE_COUNT {
                     let is_prompt = node == successor || self.generator.random_bool(0.5);
@@ -462,7 +493,7 @@ impl Cluster {
                 (Fault::Handoff, _) => Some(SlotObstacle::Unserved { since: None }),
                 (Fault::Eviction, _) => None,
                 (Fault::LongScript, _) => Some(SlotObstacle::Locked { holds_other_slot: false }),
-                (_, duration) if duration < LEASE_DURATION => None,
+                (_, duration) if duration < self.lease_duration => None,
                 (_, duration) if duration < QUORUM_TIMEOUT => Some(SlotObstacle::NoLease),
                 (_, duration) if duration < COMMIT_TIMEOUT => Some(SlotObstacle::NoQuorum),
                 _ => Some(SlotObstacle::Stalled),
@@ -470,9 +501,11 @@ impl Cluster {
         }
     }
 
-    /// Returns the caller's latest write to the slot, and what the reply must wait for.
-    pub fn execute_request(&mut self, request: Request) -> (Option<RequestId>, Option<Commit>) {
-        let (start_time, ready_time, is_write) = (self.now, self.draw_time(6), request.is_write());
+    /// Returns the reply, and what it must wait for.
+    pub fn execute_request(&mut self, request: Request) -> (Reply, Option<Commit>) {
+        let (start_time, ready_time) = (self.now, self.draw_time(6));
+        let is_unchanged = request.command == Command::Write && self.generator.random_bool(0.1);
+        let is_write = request.is_write() && !is_unchanged;
         let slot = &mut self.slots[usize::from(request.slot)];
         slot.log.extend(is_write.then_some(request));
         let last_write = slot.log.iter().rfind(|write| write.caller == request.caller);
@@ -485,7 +518,9 @@ impl Cluster {
             ready_time,
             log_length: slot.log.len(),
         }));
-        (last_write.map(|write| write.id), commit)
+        let view =
+            View { last_write: last_write.map(|write| write.id), log_length: slot.log.len() };
+        (if is_unchanged { Reply::Unchanged(view) } else { Reply::Success(view) }, commit)
     }
 
     pub fn publish_message(&mut self, request: Request) {

@@ -206,7 +206,7 @@ fn is_unanswered(entry: &Entry) -> bool {
 }
 
 fn has_failed(entry: &Entry) -> bool {
-    !matches!(entry.reply, Some(Reply::Success(_)))
+    !entry.reply.as_ref().is_some_and(Reply::is_success)
 }
 
 impl RetryRule {

@@ -9,6 +9,7 @@ mod cluster;
 mod library;
 mod request;
 mod scenario;
+mod scripts;
 mod session;
 mod workload;
 
@@ -75,7 +76,18 @@ fn list_scenarios(library: Library) -> Vec<Scenario> {
         let max_fault_count = if library.routes_each_command { 1 } else { usize::MAX };
         let faults = &[Handoff, Takeover, StorageOutage, Crash, Pause, Stop];
         scenarios.push(Scenario { max_fault_count, ..make_scenario(library, Watches, faults) });
+        scenarios.extend(
+            library
+                .routes_each_command
+                .then(|| Scenario { workload: Watches, ..make_planned_scenario(library) }),
+        );
     }
+    // Lettuce 6 is redirected only for a single read.
+    let busy_stop = Scenario {
+        max_delay_ms: 0,
+        ..make_single_fault_scenario(library, PlainPipelines, &[Stop])
+    };
+    scenarios.extend((library.label != LETTUCE_6.label).then_some(busy_stop));
     // Jedis passes the MOVED of a transaction on.
     scenarios.extend((library.label != JEDIS.label).then(|| make_planned_scenario(library)));
     scenarios.extend((!library.is_multiplexed).then(|| make_refusal_end_scenario(library)));
@@ -128,7 +140,12 @@ test_libraries! {
 #[test]
 fn unawaited_writes_keep_their_order_through_failures() {
     for library in [IOREDIS_COMMANDS, NODE_REDIS_COMMANDS, STACK_EXCHANGE] {
-        make_single_fault_scenario(library, UnawaitedWrites, &[Crash, Pause]).assert_no_violation();
+        make_single_fault_scenario(
+            library,
+            UnawaitedWrites,
+            &[Crash, Pause, Takeover, StorageOutage],
+        )
+        .assert_no_violation();
     }
 }
 
@@ -140,10 +157,20 @@ fn unawaited_writes_of_node_redis_keep_their_order_through_planned_moves() {
     assert!(coverage.contains("held write"));
 }
 
+#[test]
+fn first_writes_of_an_idle_client_keep_their_order_long_after_a_crash() {
+    let scenario = make_single_fault_scenario(GLIDE, PlainPipelines, &[Crash]);
+    let coverage = Scenario { is_idle: true, caller_count: 1, max_gap_ms: 5, ..scenario }
+        .assert_no_violation();
+    assert!(coverage.contains("held write") && coverage.contains("retry window"));
+}
+
 /// The rest of a pipeline that has had MOVED is not forwarded, however late it comes.
 #[test]
 fn long_gap_reorders_no_pipeline_in_one_handoff() {
-    for library in [IOREDIS, JEDIS, NODE_REDIS, REDIS_PY] {
+    // It loads the map before it follows a redirect.
+    let slow_node_redis = Library { rule: RetryRule::RedirectsAndReads, ..NODE_REDIS };
+    for library in [IOREDIS, JEDIS, slow_node_redis, REDIS_PY] {
         let scenario = make_single_fault_scenario(library, Pipelines, &[Handoff]);
         Scenario { max_gap_ms: 300, publishes: false, ..scenario }.assert_no_violation();
     }

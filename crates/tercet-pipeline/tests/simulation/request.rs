@@ -80,10 +80,20 @@ pub enum Input {
     Fragment,
 }
 
+/// What a request has seen of its slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct View {
+    /// The latest one of its own caller.
+    pub last_write: Option<RequestId>,
+    /// 0 if it has used no key.
+    pub log_length: usize,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
-    /// With the caller's latest write to the slot.
-    Success(Option<RequestId>),
+    Success(View),
+    /// The same for a write that has changed nothing, as SETNX can.
+    Unchanged(View),
     Error(CommandError),
     /// The error of a queued command, and then EXECABORT.
     Aborted(CommandError),
@@ -95,7 +105,7 @@ pub enum Reply {
 
 impl Reply {
     pub fn is_success(&self) -> bool {
-        matches!(self, Self::Success(_))
+        matches!(self, Self::Success(_) | Self::Unchanged(_))
     }
 
     pub fn find_error(&self) -> Option<&CommandError> {

@@ -50,7 +50,11 @@ pub struct Scenario {
     pub caller_count: usize,
     pub faults: &'static [Fault],
     pub max_fault_count: usize,
-    /// Between two requests of a pipeline.
+    /// Between two calls of one caller, and before a retry.
+    pub max_delay_ms: u64,
+    /// The callers start long after the faults, on connections that predate those.
+    pub is_idle: bool,
+    /// Between two requests of a pipeline. One inside a request can be five times as long.
     pub max_gap_ms: u64,
     /// After this time the client closes its connection to a silent node.
     pub client_timeout: Option<Duration>,
@@ -71,6 +75,8 @@ impl Scenario {
             caller_count: if library.label == FRED.label { 1 } else { 2 },
             faults,
             max_fault_count: usize::MAX,
+            max_delay_ms: 120,
+            is_idle: false,
             max_gap_ms: 40,
             client_timeout: None,
             // Other libraries may share a connection, so their messages are published in any case.

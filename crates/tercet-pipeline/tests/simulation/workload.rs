@@ -1,5 +1,7 @@
 //! The application's callers, and what they send.
 
+use std::time::Duration;
+
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tercet_log::{Slot, Time};
@@ -9,6 +11,8 @@ use crate::cluster::{Cluster, NodeIndex, SLOT_COUNT};
 use crate::library::Span;
 use crate::request::{Command, Reply, Request, RequestId};
 use crate::scenario::Scenario;
+
+const IDLE_DURATION: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Workload {
@@ -44,11 +48,15 @@ pub struct Callers {
 }
 
 impl Callers {
-    pub fn new(scenario: Scenario) -> Self {
+    pub fn new(scenario: Scenario, now: Time) -> Self {
+        let start_time = if scenario.is_idle { now + IDLE_DURATION } else { now };
         let is_single = matches!(scenario.workload, Workload::Watches | Workload::UnawaitedWrites);
         Self {
             scenario,
-            callers: vec![Caller::default(); if is_single { 1 } else { scenario.caller_count }],
+            callers: vec![
+                Caller { start_time, ..Caller::default() };
+                if is_single { 1 } else { scenario.caller_count }
+            ],
             next_id: 1,
         }
     }

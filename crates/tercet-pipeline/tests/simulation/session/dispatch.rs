@@ -10,9 +10,10 @@ use tercet_pipeline::{
     defers_refusal, make_retry_window_error,
 };
 
+use super::replies::has_written;
 use super::{Operation, Session};
 use crate::cluster::{Cluster, Commit, SlotVersion};
-use crate::request::{Command, Output, Reply, Request, find_spec};
+use crate::request::{Command, Output, Reply, Request, View, find_spec};
 use crate::scenario::Safeguard;
 
 const BUSY_THRESHOLD: Duration = Duration::from_millis(100);
@@ -77,7 +78,7 @@ impl Session {
             Publish => return self.publish_message(cluster, request),
             Unwatch => {
                 self.connection.watches.clear();
-                self.push_output(Output::Reply(request, Reply::Success(None)));
+                self.push_output(Output::Reply(request, Reply::Success(View::default())));
                 return true;
             }
             Read | LargeRead | Write | BlockingWrite | TornWrite
@@ -87,7 +88,7 @@ impl Session {
                         && self.pipeline.is_in_retry_window(&host, slot, self.arrival, now)) =>
             {
                 let (reply, commit) = self.execute_request(cluster, request);
-                if (request.is_write() || commit.is_none())
+                if (has_written(request, &reply) || commit.is_none())
                     && self.applies(Safeguard::LaterExecutions)
                 {
                     self.pending_replies.record_execution(SlotScope::One(slot));
@@ -144,7 +145,7 @@ impl Session {
             _ => {
                 cluster.publish_message(request);
                 self.pending_replies.record_side_effect();
-                self.push_output(Output::Reply(request, Reply::Success(None)));
+                self.push_output(Output::Reply(request, Reply::Success(View::default())));
             }
         }
         true
@@ -155,11 +156,11 @@ impl Session {
         cluster: &mut Cluster,
         request: Request,
     ) -> (Reply, Option<Commit>) {
-        let (value, commit) = cluster.execute_request(request);
-        if request.is_write() && self.applies(Safeguard::ExecutedWrites) {
+        let (reply, commit) = cluster.execute_request(request);
+        if has_written(request, &reply) && self.applies(Safeguard::ExecutedWrites) {
             self.pipeline.record_write(request.slot);
         }
-        (Reply::Success(value), commit)
+        (reply, commit)
     }
 
     /// For an `error` that has already refused the later requests, if it must.
@@ -293,7 +294,7 @@ impl Session {
         }
         if request.command == Command::Watch {
             self.connection.watches.entry(slot).or_insert(cluster.get_version(node, slot));
-            return Ok((Reply::Success(None), None));
+            return Ok((Reply::Success(View::default()), None));
         }
         if watches.iter().any(|(&slot, &version)| version != cluster.get_version(node, slot)) {
             return Ok((Reply::Null, None));

@@ -20,6 +20,10 @@ pub struct QueuedOutput {
     pending: Option<(PendingRequest, Commit)>,
 }
 
+pub fn has_written(request: Request, reply: &Reply) -> bool {
+    request.is_write() && matches!(reply, Reply::Success(_))
+}
+
 impl Session {
     pub(super) fn has_pending_replies(&self) -> bool {
         self.outputs.iter().any(|output| output.pending.is_some())
@@ -38,7 +42,7 @@ impl Session {
 
     pub(super) fn push_reply(&mut self, request: Request, reply: Reply, commit: Option<Commit>) {
         let pending = commit.map(|commit| {
-            (self.pending_replies.add_reply(request.slot, request.is_write()), commit)
+            (self.pending_replies.add_reply(request.slot, has_written(request, &reply)), commit)
         });
         self.outputs.push_back(QueuedOutput { output: Output::Reply(request, reply), pending });
     }
@@ -67,7 +71,7 @@ impl Session {
             };
             let slot = request.slot;
             let failure = commit.get().and_then(Result::err).map(|error| {
-                let (event, error) = match (request.is_write(), error) {
+                let (event, error) = match (has_written(*request, reply), error) {
                     (true, _) => {
                         ("failed commit", CommandError::UnknownOutcome("No commit".into()))
                     }
