@@ -39,3 +39,7 @@ With the real redis-py 8.2.1 and valkey-py 6.2.0, the INCR above is now applied 
 
 Redisson repeats every failed command of a batch if the first error is retryable, by its source. It sends no name, and a node has sent that error before it knows the outcome of a later write.
 Redisson also repeats unanswered commands after a closed connection, so its batches are not applied at most once on any server.
+The rule for redis-rb 4, which executes nothing behind a refusal, would cover it. But it would apply to every client without a name, and delay their healthy slots by 50 ms after each redirect.
+
+ioredis's auto-pipelining fails with "All keys in the pipeline should belong to the same slots allocation group" in planned moves: 19 of 115,104 calls in 7 moves. It queues commands for a node while that node's
+previous pipeline runs, and checks their slots against its map before it sends them. The reply that changes the map belongs to such a pipeline, so delaying it only lengthens the queue. No change of the server was tried.

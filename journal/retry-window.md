@@ -51,6 +51,27 @@ BullMQ loses most. It retries only connection errors, and its scripts were alrea
 - **A silent owner.** ioredis destroys the connection 2 s after it has dropped the node from its map (`disconnectTimeout`), and repeats its writes then. A window of about 4 s should cover that, but only
   if the new owner can tell a silent node from a crashed one, for example by connecting to its client port. Otherwise every crash would cost 4 s. redis-py repeats after its 5 s timeout.
 - **A connection that is opened later** cannot be told from that of a new client.
-- **A late window is an error beyond the 10 s of P5.** The owner could instead hold a late first write briefly, and execute it if no other arrives. A lone write cannot be reordered.
-  Several reads of the slot on the same connection would also show that the client has the new map.
 - Jedis, Predis and Lettuce also re-send after a closed connection, but in order. They get no window, so they keep both their recovery time and their duplicates.
+
+## The late window
+
+A connection that predates a takeover had its first write refused however late it came, which is an error beyond the 10 s of P5. Such a write repeats nothing, and can only be reordered
+with others that its client has scattered at the same time. So it now waits 150 ms, which covers one round of retries, and executes if no other write follows. A transaction is still refused, for its WATCH.
+
+A client with an old map reloads it at its first MOVED, and a random node is the owner with a probability of at most a half. So eight requests for the affected slots end the suspicion.
+After reads, it lasts 2 s longer, because writes may have been scattered together with them. Ending it at the first single write would leave half of the clients of a three-node cluster unprotected.
+
+BullMQ's `add` still fails in the first window. Its script takes a new job ID at each execution, so an exemption would add jobs twice. With a job ID of the application it would still reorder the queue.
+
+## Retries after a silent owner
+
+The real libraries ran with default settings through 12 pauses of 18 s, and 6 of 5 s. The table gives the delays after the failure at which executed writes were repeated.
+
+| Library | Delays |
+|---|---|
+| redis-rs | 2.5 s, in 2 of the 18 pauses |
+| redis-py | 5 s and 10 s, and its transactions when the node resumed |
+| go-redis | 5 s, 10 s and 15 s |
+
+redis-rs now has a window of 3 s after a silence. No window within the 10 s of P5 covers the other two, since they retry the silent node first, or ask it for the map. One of 6 s would have prevented about a fifth
+of their repeats, and would triple the outage of clients with short timeouts. Refusing only the keys that the former owner wrote last would be narrow enough for a long window, but the new owner does not read that part of the log.
