@@ -55,8 +55,8 @@ pub(super) struct ReplyQueue<W: Deref<Target = Worker> = &'static Worker> {
     awaited_publication: Option<(Weak<Publication>, usize)>,
     /// Replies from this sequence number on wait only for a confirmation.
     commit_sequence_end: u64,
-    /// The replies since the last [`Self::take_reply_count`].
-    reply_count: u64,
+    /// The replies whose durations have not been recorded.
+    pub reply_count: u64,
     pub order: PendingReplies,
 }
 
@@ -379,11 +379,6 @@ impl ReplyQueue {
         self.pending
             .front()
             .is_some_and(|reply| reply.request.sequence_number < self.commit_sequence_end)
-    }
-
-    #[inline]
-    pub fn take_reply_count(&mut self) -> u64 {
-        std::mem::take(&mut self.reply_count)
     }
 
     #[inline]

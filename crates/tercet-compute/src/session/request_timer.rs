@@ -78,8 +78,14 @@ impl Session {
                 }
                 timer
             }
-            None if received_length == 0 => return,
-            absent => absent.insert(RequestTimer::start(self.arrival.monotonic, self.queue_delay)),
+            absent if received_length > 0 => {
+                absent.insert(RequestTimer::start(self.arrival.monotonic, self.queue_delay))
+            }
+            // A wait that the client has caused is over.
+            absent if self.replies.reply_count > 0 => {
+                absent.insert(RequestTimer::start(read_time(), Duration::ZERO))
+            }
+            None => return,
         };
         let is_suspended = self.operation.is_some();
         let has_ended = !is_suspended || finished_wait.is_some();
@@ -101,9 +107,7 @@ impl Session {
             Progress::Executed { last_sequence_number } => {
                 let phase = last_sequence_number.and_then(|last| self.replies.find_phase(last));
                 if phase.is_none() {
-                    let request_count = self.replies.take_reply_count();
-                    self.worker.statistics.requests.record(&timer.durations, request_count);
-                    return self.request_timer = None;
+                    return self.stop_request_timer();
                 }
                 phase
             }
@@ -111,7 +115,7 @@ impl Session {
             _ if self.client.block_state.load() == BlockState::Blocked
                 || self.replies.is_buffer_full() =>
             {
-                return self.request_timer = None;
+                return self.stop_request_timer();
             }
             _ if is_suspended => None,
             _ => Some(match self.batch_end {
@@ -120,5 +124,13 @@ impl Session {
                 _ => RequestPhase::Execution,
             }),
         };
+    }
+
+    #[inline]
+    fn stop_request_timer(&mut self) {
+        if let Some(timer) = self.request_timer.take() {
+            let request_count = std::mem::take(&mut self.replies.reply_count);
+            self.worker.statistics.requests.record(&timer.durations, request_count);
+        }
     }
 }

@@ -109,6 +109,16 @@ fn each_request_of_a_pipeline_is_counted_once() {
     connection.send_raw(requests.repeat(100).as_bytes()).unwrap();
     (0..700).for_each(|_| _ = connection.receive().unwrap());
     assert_eq!(read_sample(&cluster, TOTAL_COUNT) - old_count, 700.0);
+    for requests in [
+        "GET key\r\nBLPOP list 0.01\r\n",
+        "SETRANGE large 40000000 x\r\nPING\r\n",
+        "GET large\r\nPING\r\n",
+    ] {
+        let old_count = read_sample(&cluster, TOTAL_COUNT);
+        connection.send_raw(requests.as_bytes()).unwrap();
+        (0..2).for_each(|_| _ = connection.receive().unwrap());
+        assert_eq!(read_sample(&cluster, TOTAL_COUNT) - old_count, 2.0, "{requests}");
+    }
 }
 
 #[test]
