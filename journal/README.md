@@ -73,6 +73,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 
 - [Memory per key](data-memory.md)
 - [The large sorted set](data-sorted-set.md)
+- [JSON documents: packed chunks, and deltas at exact locations](json.md)
 - [Committed versions of a key](data-committed-versions.md)
 - [Partly resident tables](data-residency.md)
 - [Eviction without names](data-eviction.md)
@@ -91,6 +92,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [KEYS, DBSIZE and FLUSHALL miss a slot that moves between two nodes' calls](keys-across-nodes.md)
 - [How long a former owner lists a slot](slow-scan.md)
 - [Byte-exact replies](commands-compatibility.md)
+- [Commands of Redis 8 and Valkey 9 that need more than a handler](later-commands.md)
 - [Conditions of EXEC](conditional-exec.md)
 - [Embedding Lua](scripting-lua.md)
 - [What a script leaves behind](scripting-isolation.md)

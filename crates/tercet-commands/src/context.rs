@@ -15,6 +15,23 @@ use crate::{
 /// The first cluster version whose storage nodes know the effects of JSON documents.
 pub const JSON_CLUSTER_VERSION: ClusterVersion = ClusterVersion(6);
 
+/// Fails if `feature` is too new for a rollback of the cluster's upgrade.
+#[inline]
+pub fn check_cluster_version(
+    feature: &str,
+    min_version: ClusterVersion,
+    version: ClusterVersion,
+) -> CommandResult {
+    if version >= min_version {
+        return Ok(());
+    }
+    let message = format!(
+        "{feature} needs cluster version {}; finalize the upgrade with `tercet finalize-upgrade`",
+        min_version.0
+    );
+    Err(CommandError::Internal(message.into()))
+}
+
 /// The source of the replies to OBJECT FREQ.
 pub trait KeyFrequencies {
     fn get_frequency(&self, key: &[u8]) -> u8;
@@ -39,6 +56,8 @@ pub struct Context<'a, 't> {
     /// Set if the command has derived a deadline from the clock.
     pub has_relative_deadline: Cell<bool>,
     pub cluster_version: ClusterVersion,
+    /// Whether the replies of JSON commands have the same shape in RESP3 as in RESP2, as in Valkey JSON.
+    pub has_valkey_json_replies: bool,
     /// The format of DUMP.
     pub dialect: Dialect,
     pub key_frequencies: Option<&'a dyn KeyFrequencies>,
@@ -73,6 +92,8 @@ pub struct BlockRequest {
     pub keys: Vec<Vec<u8>>,
     /// `None` blocks indefinitely. Only the first execution's value counts.
     pub timeout_ms: Option<u64>,
+    /// When to retry even if no key has changed.
+    pub retry_delay_ms: Option<u64>,
     /// The arguments of the retry, if they differ: XREAD resolves `$` once.
     pub rewritten_arguments: Option<Vec<Vec<u8>>>,
 }
@@ -91,6 +112,7 @@ impl<'a, 't> Context<'a, 't> {
             clock_uncertainty_ms: 0,
             has_relative_deadline: Cell::new(false),
             cluster_version: ClusterVersion::MAX,
+            has_valkey_json_replies: false,
             dialect: Dialect::Redis,
             key_frequencies: None,
             missed_keys: Vec::new(),
@@ -102,23 +124,6 @@ impl<'a, 't> Context<'a, 't> {
     #[inline]
     pub(crate) fn get_now_ms(&mut self) -> i64 {
         self.transaction.now_ms() as i64
-    }
-
-    /// Fails if `feature` is too new for a rollback of the cluster's upgrade.
-    #[inline]
-    pub(crate) fn check_version(
-        &self,
-        feature: &str,
-        min_version: ClusterVersion,
-    ) -> CommandResult {
-        if self.cluster_version >= min_version {
-            return Ok(());
-        }
-        let message = format!(
-            "{feature} needs cluster version {}; finalize the upgrade with `tercet finalize-upgrade`",
-            min_version.0
-        );
-        Err(CommandError::Internal(message.into()))
     }
 
     /// The time from which a reply counts a TTL.
@@ -153,6 +158,7 @@ impl<'a, 't> Context<'a, 't> {
         self.block_request.insert(Box::new(BlockRequest {
             keys,
             timeout_ms,
+            retry_delay_ms: None,
             rewritten_arguments: None,
         }))
     }
@@ -183,10 +189,10 @@ impl CommandSpec {
             }
             sink.record_misses(context.transaction, self.iter_read_keys(arguments));
         }
-        let result = context
-            .check_version(self.name, self.min_cluster_version)
-            .and_then(|()| self.check_key_lengths(arguments))
-            .and_then(|()| handler(context, arguments));
+        let result =
+            check_cluster_version(self.name, self.min_cluster_version, context.cluster_version)
+                .and_then(|()| self.check_key_lengths(arguments))
+                .and_then(|()| handler(context, arguments));
         if let Some(sink) = &mut context.events {
             sink.collect_events(context.transaction);
         }

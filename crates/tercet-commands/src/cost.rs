@@ -78,7 +78,7 @@ impl Extent {
             | "object|freq" | "object|idletime" | "object|refcount" | "expire" | "expireat"
             | "pexpire" | "pexpireat" | "persist" | "ttl" | "pttl" | "expiretime" | "pexpiretime"
             | "get" | "mget" | "getrange" | "substr" | "strlen" | "getbit" | "bitfield_ro" | "setex"
-            | "psetex" | "setnx" | "mset" | "msetnx" | "msetex" | "incr" | "incrby" | "decr" | "decrby"
+            | "psetex" | "setnx" | "mset" | "msetnx" | "msetex" | "incr" | "incrby" | "increx" | "decr" | "decrby"
             | "hget" | "hmget" | "hexists" | "hlen" | "hstrlen" | "httl" | "hpttl" | "hexpiretime"
             | "hpexpiretime" | "hset" | "hmset" | "hsetnx" | "hsetex" | "hdel" | "hincrby"
             | "hincrbyfloat" | "llen" | "lindex" | "lpush" | "lpushx" | "rpush" | "rpushx" | "scard"
@@ -243,8 +243,16 @@ impl<'a> Estimate<'a> {
                 // A group or a consumer may be named `count`.
                 let first_index = if is_keyword(arguments[1], "group") { 4 } else { 1 };
                 let mut parts = arguments[first_index..].split(|word| is_keyword(word, "streams"));
-                let count = find_count(parts.next().unwrap_or(&[]), ALL);
-                self.charge_each_key(|_| count)
+                let options = parts.next().unwrap_or(&[]);
+                let (count, has_claim) =
+                    (find_count(options, ALL), find_operand(options, "claim").is_some());
+                self.charge_each_key(|size| match size.value {
+                    ValueView::Stream(stream) if has_claim => (stream.get_groups().values())
+                        .fold(count, |count, group| {
+                            count.saturating_add(group.pending_entries.len())
+                        }),
+                    _ => count,
+                })
             }
             Extent::StreamTrim => {
                 self.charge_each_key(|size| count_trimmed_entries(size, arguments))

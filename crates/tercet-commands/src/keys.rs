@@ -79,7 +79,7 @@ impl KeyLocator {
                 (find_option(arguments, start, keyword, &operand_counts).last()? + 1, 1)
             }
             Self::Streams(_) => {
-                let operand_counts = [("BLOCK", 1), ("COUNT", 1), ("GROUP", 2)];
+                let operand_counts = [("BLOCK", 1), ("CLAIM", 1), ("COUNT", 1), ("GROUP", 2)];
                 let first = find_option(arguments, 1, "STREAMS", &operand_counts).next()? + 1;
                 let remaining_count = arguments.len() - first;
                 (first, remaining_count.is_multiple_of(2).then_some(remaining_count / 2)?)

@@ -32,7 +32,9 @@ mod spec;
 mod syntax;
 mod table;
 
-pub use context::{BlockRequest, Context, JSON_CLUSTER_VERSION, KeyFrequencies, Outcome};
+pub use context::{
+    BlockRequest, Context, JSON_CLUSTER_VERSION, KeyFrequencies, Outcome, check_cluster_version,
+};
 pub use cost::MAX_INLINE_COST;
 pub use documentation::render_documentation;
 pub use error::{CommandError, CommandResult};

@@ -46,8 +46,8 @@ pub struct CommandSpec {
     pub(crate) served_waiters: ServedWaiters,
     /// Whether the command counts as a use of its keys.
     pub(crate) touches_keys: bool,
-    /// The command is refused until the cluster has this version.
-    pub(crate) min_cluster_version: ClusterVersion,
+    /// Until the cluster has this version, no ACL rule may name the command, and a data command fails.
+    pub min_cluster_version: ClusterVersion,
     /// Command tips, separated by spaces.
     pub(crate) tips: &'static str,
     /// How the command differs from Redis 7.4; empty if it does not.
@@ -120,7 +120,9 @@ impl CommandSpec {
         Self { residency, ..self }
     }
 
-    pub(crate) fn with_min_version(self, min_cluster_version: ClusterVersion) -> Self {
+    /// Also applies to the subcommands.
+    pub(crate) fn with_min_version(mut self, min_cluster_version: ClusterVersion) -> Self {
+        self.subcommands.iter_mut().for_each(|spec| spec.min_cluster_version = min_cluster_version);
         Self { min_cluster_version, ..self }
     }
 

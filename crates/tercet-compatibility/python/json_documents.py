@@ -59,3 +59,4 @@ async def check_glide(protocol: glide.ProtocolVersion) -> None:
 check_redis_py(2)
 check_redis_py(3)
 asyncio.run(check_glide(glide.ProtocolVersion.RESP2))
+asyncio.run(check_glide(glide.ProtocolVersion.RESP3))

@@ -1,4 +1,4 @@
-//! The slow log, the latency monitor, MONITOR and the process's resource usage.
+//! The command logs, the latency monitor, MONITOR and the process's resource usage.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, UNIX_EPOCH};
 
 use parking_lot::{Mutex, RwLock};
-use tercet_commands::{CommandFlags, CommandSpec, Handler, ServerCommand};
+use tercet_commands::{CommandFlags, CommandResult, CommandSpec, Handler, ServerCommand};
 use tercet_resp::ReplyWriter;
 
 use crate::clients::{Client, ClientId, Origin};
@@ -61,33 +61,47 @@ fn redact_arguments<'a>(
     })
 }
 
-struct SlowLogEntry {
+struct CommandLogEntry {
     id: u64,
     time: Duration,
-    duration: Duration,
+    /// Microseconds or bytes.
+    value: u64,
     arguments: Vec<Vec<u8>>,
     client_address: SocketAddr,
     client_name: String,
 }
 
 #[derive(Default)]
-struct SlowLogEntries {
+struct CommandLogEntries {
     /// The newest is first.
-    entries: VecDeque<SlowLogEntry>,
+    entries: VecDeque<CommandLogEntry>,
     next_id: u64,
 }
 
+/// The slow commands, the large requests and the large replies.
 #[derive(Default)]
-pub(crate) struct SlowLog(Mutex<SlowLogEntries>);
+pub(crate) struct CommandLogs(pub [CommandLog; 3]);
 
-impl SlowLog {
+impl CommandLogs {
+    pub fn find_log(&self, kind: &[u8]) -> CommandResult<&CommandLog> {
+        let names = ["slow", "large-request", "large-reply"];
+        let index = names.iter().position(|name| kind.eq_ignore_ascii_case(name.as_bytes()));
+        Ok(&self.0[index
+            .ok_or_else(|| format!("type should be one of the following: {}", names.join(", ")))?])
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct CommandLog(Mutex<CommandLogEntries>);
+
+impl CommandLog {
     #[cold]
     pub fn record_command(
         &self,
         client: &Client,
         spec: &CommandSpec,
         arguments: &[&[u8]],
-        duration: Duration,
+        value: u64,
         max_length: usize,
     ) {
         if spec.flags.contains(CommandFlags::SKIP_SLOWLOG) {
@@ -108,10 +122,10 @@ impl SlowLog {
         }
         let client_name = client.details.lock().name.clone();
         let log = &mut *self.0.lock();
-        log.entries.push_front(SlowLogEntry {
+        log.entries.push_front(CommandLogEntry {
             id: log.next_id,
             time: read_unix_time(),
-            duration,
+            value,
             arguments: logged_arguments,
             client_address: client.endpoints.remote,
             client_name,
@@ -135,7 +149,7 @@ impl SlowLog {
             reply.write_array_header(6);
             reply.write_integer(entry.id as i64);
             reply.write_integer(entry.time.as_secs() as i64);
-            reply.write_integer(entry.duration.as_micros() as i64);
+            reply.write_integer(entry.value as i64);
             reply.write_bulk_array(&entry.arguments);
             reply.write_bulk(entry.client_address.to_string());
             reply.write_bulk(&entry.client_name);

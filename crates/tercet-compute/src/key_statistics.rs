@@ -15,7 +15,7 @@ const MIN_SAMPLING_INTERVAL: u32 = 8;
 const MAX_QUEUED_SAMPLES: usize = 4096;
 const MAX_KEYS_PER_SAMPLE: usize = 16;
 /// Longer keys are ignored, which bounds the memory and the size of a report.
-const MAX_KEY_BYTES: usize = 512;
+pub(crate) const MAX_KEY_BYTES: usize = 512;
 const MAX_COUNTED_KEYS: usize = 2048;
 /// The weight of a use falls by a factor of e in this time.
 const DECAY_SECONDS: f64 = 10.0;

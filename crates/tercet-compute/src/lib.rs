@@ -27,6 +27,7 @@ mod forwarding;
 #[cfg(test)]
 mod golden_tests;
 mod key_counts;
+mod key_profile;
 mod key_rankings;
 mod key_statistics;
 mod keyspace_calls;

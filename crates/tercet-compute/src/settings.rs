@@ -45,8 +45,12 @@ const BOOLEAN: ParameterKind = Choice(&["yes", "no"]);
 #[rustfmt::skip]
 pub(crate) const PARAMETERS: &[Parameter] = &[
     define(&["notify-keyspace-events"], "", Events),
-    define(&["slowlog-log-slower-than"], "10000", Integer(-1)),
-    define(&["slowlog-max-len"], "128", Integer(0)),
+    define(&["slowlog-log-slower-than", "commandlog-execution-slower-than"], "10000", Integer(-1)),
+    define(&["slowlog-max-len", "commandlog-slow-execution-max-len"], "128", Integer(0)),
+    define(&["commandlog-request-larger-than"], "1048576", Integer(-1)),
+    define(&["commandlog-large-request-max-len"], "128", Integer(0)),
+    define(&["commandlog-reply-larger-than"], "1048576", Integer(-1)),
+    define(&["commandlog-large-reply-max-len"], "128", Integer(0)),
     define(&["latency-monitor-threshold"], "0", Integer(0)),
     define(&["latency-tracking"], "yes", BOOLEAN),
     define(&["latency-tracking-info-percentiles"], "50 99 99.9", Percentiles),
@@ -190,8 +194,8 @@ pub(crate) struct Settings {
     /// The values that differ from the defaults, by name.
     pub overrides: BTreeMap<String, String>,
     pub event_classes: EventClasses,
-    pub slow_log_threshold: Duration,
-    pub slow_log_max_length: usize,
+    /// For each command log, the least value that it records, and its length.
+    pub command_log_limits: [(u64, usize); 3],
     pub latency_threshold: Duration,
     /// Those that INFO reports.
     pub latency_percentiles: Vec<f64>,
@@ -221,9 +225,14 @@ impl Settings {
         let event_letters = get_text("notify-keyspace-events").as_bytes();
         Self {
             event_classes: EventClasses::parse_setting(event_letters).unwrap_or_default(),
-            slow_log_threshold: (get_text("slowlog-log-slower-than").parse())
-                .map_or(Duration::MAX, Duration::from_micros),
-            slow_log_max_length: get_count("slowlog-max-len"),
+            command_log_limits: [
+                ("slowlog-log-slower-than", "slowlog-max-len"),
+                ("commandlog-request-larger-than", "commandlog-large-request-max-len"),
+                ("commandlog-reply-larger-than", "commandlog-large-reply-max-len"),
+            ]
+            .map(|(threshold, length)| {
+                (get_text(threshold).parse().unwrap_or(u64::MAX), get_count(length))
+            }),
             latency_threshold: get_limit("latency-monitor-threshold"),
             latency_percentiles: parse_percentiles(get_text("latency-tracking-info-percentiles"))
                 .filter(|_| get_text("latency-tracking") == "yes")

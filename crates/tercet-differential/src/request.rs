@@ -47,6 +47,19 @@ impl Request {
         resolve_command(&self.get_arguments()).map_or("", |spec| spec.name)
     }
 
+    /// Whether an option follows `FIELDS numfields item ...`, which Redis 8 accepts and Valkey refuses.
+    fn has_option_after_fields(&self) -> bool {
+        let items_per_field = match self.get_name() {
+            "hsetex" => 2,
+            "hgetex" | "hexpire" | "hpexpire" | "hexpireat" | "hpexpireat" => 1,
+            _ => return false,
+        };
+        let mut operands = self.command.iter().skip_while(|bytes| *bytes != b"FIELDS").skip(1);
+        let count = operands.next().and_then(|count| u16::try_from(parse_integer(count)?).ok());
+        (count.and_then(|count| operands.nth(usize::from(count) * items_per_field)))
+            .is_some_and(|next| matches!(&next[..], b"NX" | b"XX" | b"GT" | b"LT"))
+    }
+
     /// Returns whether the result depends on the server's speed, its iteration order, a bug or
     /// a documented difference.
     fn is_incomparable(&self) -> bool {
@@ -56,6 +69,7 @@ impl Request {
                 && is_short_time(&pair[1])
         });
         has_short_option
+            || self.has_option_after_fields()
             || match self.get_name() {
                 "expire" | "pexpire" | "hexpire" | "hpexpire" | "setex" | "psetex" => {
                     is_short_time(&self.command[2])

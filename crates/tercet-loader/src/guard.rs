@@ -5,10 +5,10 @@
 //! the slot has been flushed, none of them can execute, however long it was delayed.
 
 use anyhow::{Result, ensure};
-use tercet_resp::Value;
+use tercet_resp::{Value, find_slot_tag};
 
+use crate::Pipeline;
 use crate::writer::MARKER_PREFIX;
-use crate::{Pipeline, get_hash_tag};
 
 /// Longer than any run. Guards expire only if their process is killed.
 pub(crate) const GUARD_TTL_MS: u64 = 7 * 86_400_000;
@@ -21,7 +21,7 @@ pub(crate) struct Guard {
 
 impl Guard {
     pub fn format_key(self) -> Vec<u8> {
-        format!("{MARKER_PREFIX}{{{}}}", get_hash_tag(self.slot)).into_bytes()
+        format!("{MARKER_PREFIX}{{{}}}", find_slot_tag(self.slot)).into_bytes()
     }
 
     fn format_value(self) -> Vec<u8> {

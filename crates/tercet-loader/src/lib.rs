@@ -31,7 +31,7 @@ pub use queue::{BATCH_BYTES, WriteQueue};
 pub use replacement::ReplacementWriter;
 pub use stop_signals::StopSignals;
 pub use stream_commands::{format_stream_id, is_large_stream};
-pub use writer::{UnconfirmedKeys, format_export_marker_key, get_hash_tag, is_marker};
+pub use writer::{UnconfirmedKeys, format_export_marker_key, is_marker};
 
 /// Quotes untrusted bytes for a message.
 pub fn quote_bytes(bytes: &[u8]) -> String {

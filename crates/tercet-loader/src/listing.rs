@@ -3,18 +3,18 @@
 use std::io;
 
 use anyhow::{Context, Result, ensure};
-use tercet_resp::{SLOT_COUNT, Value};
+use tercet_resp::{SLOT_COUNT, Value, find_slot_tag};
 
 use crate::guard::Guard;
 use crate::writer::execute_all;
-use crate::{ClusterClient, Pipeline, Retry, get_hash_tag, is_marker};
+use crate::{ClusterClient, Pipeline, Retry, is_marker};
 
 impl ClusterClient {
     /// Returns the keys of each of `slots`, as that slot was at one time.
     pub async fn list_keys(&self, slots: &[u16]) -> Result<Vec<Vec<Vec<u8>>>> {
         // A node that does not own the slot lists no key, and redirects only a command with a key.
         let encode = |&slot: &u16| {
-            let (slot_text, key) = (slot.to_string(), get_hash_tag(slot).to_string());
+            let (slot_text, key) = (slot.to_string(), find_slot_tag(slot).to_string());
             let mut pipeline = Pipeline::from_command(slot, &[b"MULTI"]);
             pipeline.add_command(&[b"EXISTS", key.as_bytes()]);
             let listing = ["CLUSTER", "GETKEYSINSLOT", &slot_text, "2147483647"];

@@ -11,12 +11,12 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, LazyLock};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
-use tercet_resp::{SLOT_COUNT, Value, hash_slot};
+use tercet_resp::{Value, find_slot_tag, hash_slot};
 
 use crate::batch::Batch;
 use crate::guard::Guard;
@@ -48,7 +48,7 @@ impl Markers {
     }
 
     fn format_key(&self, WritePermit { slot, marker_index }: WritePermit) -> Vec<u8> {
-        let tag = get_hash_tag(slot);
+        let tag = find_slot_tag(slot);
         format!("{MARKER_PREFIX}{:016x}:{{{tag}}}:{marker_index}", self.run_id).into_bytes()
     }
 
@@ -67,7 +67,7 @@ impl Markers {
 }
 
 pub fn format_export_marker_key(slot: u16) -> String {
-    format!("{EXPORT_MARKER_PREFIX}{{{}}}", get_hash_tag(slot))
+    format!("{EXPORT_MARKER_PREFIX}{{{}}}", find_slot_tag(slot))
 }
 
 /// Whether `key` belongs to an import, a restore or an export.
@@ -75,7 +75,7 @@ pub fn is_marker(key: &[u8]) -> bool {
     let matches_format = || {
         let name = key.starts_with(b"tercet-").then(|| str::from_utf8(key).ok())??;
         let (prefix, tagged) = name.split_once('{')?;
-        let suffix = tagged.strip_prefix(&format!("{}}}", get_hash_tag(hash_slot(key))))?;
+        let suffix = tagged.strip_prefix(&format!("{}}}", find_slot_tag(hash_slot(key))))?;
         if prefix == EXPORT_MARKER_PREFIX || prefix == MARKER_PREFIX {
             return Some(suffix.is_empty() || suffix == ":run");
         }
@@ -86,22 +86,6 @@ pub fn is_marker(key: &[u8]) -> bool {
         Some(is_run_id && matches!(suffix.as_bytes(), [] | [b':', b'0'..=b'9']))
     };
     matches_format().unwrap_or(false)
-}
-
-/// Returns the smallest positive number whose decimal form hashes to `slot`.
-pub fn get_hash_tag(slot: u16) -> u32 {
-    static TAGS: LazyLock<Vec<u32>> = LazyLock::new(|| {
-        let (mut tags, mut tag, mut remaining_count) = (vec![0; SLOT_COUNT.into()], 0, SLOT_COUNT);
-        while remaining_count > 0 {
-            tag += 1;
-            let slot = usize::from(hash_slot(itoa::Buffer::new().format(tag).as_bytes()));
-            if tags[slot] == 0 {
-                (tags[slot], remaining_count) = (tag, remaining_count - 1);
-            }
-        }
-        tags
-    });
-    TAGS[usize::from(slot)]
 }
 
 /// Returns the replies to commands on markers or guards. An error reply is an error.

@@ -1,5 +1,7 @@
 //! The mapping from keys to cluster slots.
 
+use std::sync::LazyLock;
+
 /// The number of slots in a cluster.
 pub const SLOT_COUNT: u16 = 16384;
 
@@ -32,6 +34,22 @@ pub fn get_hash_tag(key: &[u8]) -> &[u8] {
         None | Some(0) => key,
         Some(length) => &suffix[..length],
     }
+}
+
+/// Returns the smallest positive number whose decimal form hashes to `slot`.
+pub fn find_slot_tag(slot: u16) -> u32 {
+    static TAGS: LazyLock<Vec<u32>> = LazyLock::new(|| {
+        let (mut tags, mut tag, mut remaining_count) = (vec![0; SLOT_COUNT.into()], 0, SLOT_COUNT);
+        while remaining_count > 0 {
+            tag += 1;
+            let slot = usize::from(hash_slot(itoa::Buffer::new().format(tag).as_bytes()));
+            if tags[slot] == 0 {
+                (tags[slot], remaining_count) = (tag, remaining_count - 1);
+            }
+        }
+        tags
+    });
+    TAGS[usize::from(slot)]
 }
 
 /// Returns the slot of `key`, which is less than [`SLOT_COUNT`].

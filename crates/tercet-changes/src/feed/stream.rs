@@ -9,11 +9,11 @@ use std::pin::pin;
 
 use anyhow::{Context, Result, bail, ensure};
 use tercet_archive::Position;
-use tercet_loader::{ClusterClient, Pipeline, get_hash_tag};
+use tercet_loader::{ClusterClient, Pipeline};
 use tercet_log::Slot;
 use tercet_migration::TargetArgs;
 use tercet_reader::NamedPosition;
-use tercet_resp::{Value, hash_slot};
+use tercet_resp::{Value, find_slot_tag, hash_slot};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -59,7 +59,7 @@ impl StreamOutput {
         let output = Self {
             client: ClusterClient::connect(access.create_connector()?, address).await?,
             stream: stream.to_owned(),
-            state_key: format!("{STATE_KEY_PREFIX}{{{}}}:{stream}", get_hash_tag(slot)),
+            state_key: format!("{STATE_KEY_PREFIX}{{{}}}:{stream}", find_slot_tag(slot)),
             generation: None,
             run_id: rand::random(),
             call_count: 0,

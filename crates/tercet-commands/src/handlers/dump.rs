@@ -6,6 +6,7 @@ use tercet_rdb::{RdbError, RdbValue, decode_payload_within};
 use super::expiry::TimeFormat;
 use super::key::delete_key;
 use crate::arguments::{Options, parse_integer};
+use crate::context::check_cluster_version;
 use crate::{CommandError, CommandResult, Context, EventClasses, JSON_CLUSTER_VERSION};
 
 /// A larger value exceeds the limit of a log record.
@@ -64,7 +65,7 @@ pub(crate) fn execute_restore(context: &mut Context, arguments: &[&[u8]]) -> Com
             _ => "Bad data format".into(),
         })?;
     if matches!(value, RdbValue::Json(_)) {
-        context.check_version("a JSON document", JSON_CLUSTER_VERSION)?;
+        check_cluster_version("a JSON document", JSON_CLUSTER_VERSION, context.cluster_version)?;
     }
     context.reply.write_ok();
     if deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms) {

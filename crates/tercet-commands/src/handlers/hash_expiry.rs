@@ -2,6 +2,8 @@
 //!
 //! Redis 7.2 has none of these. Replies and error texts follow Valkey 9.
 
+use std::borrow::Cow;
+
 use tercet_data::{ExpiryUpdate, HashWriter};
 use tercet_rdb::MAX_FIELD_DEADLINE_MS;
 
@@ -25,21 +27,34 @@ impl FieldOutcome {
     }
 }
 
-/// The arguments `key [option ...] FIELDS numfields item ...`.
+const OPTION_NAMES: [&str; 12] =
+    ["NX", "XX", "GT", "LT", "FNX", "FXX", "EX", "PX", "EXAT", "PXAT", "KEEPTTL", "PERSIST"];
+
+/// The arguments `key [option ...] FIELDS numfields item ...`. As in Redis 8, options may also follow.
 struct FieldsClause<'a> {
-    options: &'a [&'a [u8]],
+    options: Cow<'a, [&'a [u8]]>,
     /// The arguments after `FIELDS`.
     operands: &'a [&'a [u8]],
 }
 
 impl<'a> FieldsClause<'a> {
-    fn split(arguments: &'a [&'a [u8]]) -> Self {
-        match arguments[..arguments.len() - 1]
-            .iter()
-            .position(|argument| is_keyword(argument, "FIELDS"))
+    fn split(arguments: &'a [&'a [u8]], items_per_field: usize) -> Self {
+        let is_clause = |argument: &&[u8]| is_keyword(argument, "FIELDS");
+        let Some(index) = arguments[..arguments.len() - 1].iter().position(is_clause) else {
+            return Self { options: Cow::Borrowed(&[]), operands: &[] };
+        };
+        let (options, operands) = (&arguments[..index], &arguments[index + 1..]);
+        let field_count =
+            parse_integer(operands[0]).ok().and_then(|count| u32::try_from(count).ok());
+        match field_count
+            .and_then(|count| operands.split_at_checked(1 + count as usize * items_per_field))
         {
-            Some(index) => Self { options: &arguments[..index], operands: &arguments[index + 1..] },
-            None => Self { options: &[], operands: &[] },
+            Some((operands, later @ [first, ..]))
+                if OPTION_NAMES.iter().any(|name| is_keyword(first, name)) =>
+            {
+                Self { options: [options, later].concat().into(), operands }
+            }
+            _ => Self { options: options.into(), operands },
         }
     }
 
@@ -58,7 +73,8 @@ impl<'a> FieldsClause<'a> {
 
 /// Parses the fields of a command that has no options.
 fn parse_fields<'a>(arguments: &'a [&'a [u8]]) -> CommandResult<&'a [&'a [u8]]> {
-    let fields = FieldsClause { options: &[], operands: &arguments[3..] }.get_items(1)?;
+    let fields =
+        FieldsClause { options: Cow::Borrowed(&[]), operands: &arguments[3..] }.get_items(1)?;
     if is_keyword(arguments[2], "FIELDS") { Ok(fields) } else { Err(CommandError::Syntax) }
 }
 
@@ -161,8 +177,8 @@ pub(crate) fn execute_hexpire(
     arguments: &[&[u8]],
     format: TimeFormat,
 ) -> CommandResult {
-    let clause = FieldsClause::split(&arguments[3..]);
-    let conditions = UpdateConditions::parse_expiry_options(clause.options)?;
+    let clause = FieldsClause::split(&arguments[3..], 1);
+    let conditions = UpdateConditions::parse_expiry_options(&clause.options)?;
     let fields = clause.get_items(1)?;
     let expiry = ExpiryOption::Time(format, arguments[2]);
     let update = resolve_field_update(expiry, context, arguments)?.expect("a time is specified");
@@ -182,9 +198,9 @@ pub(crate) fn execute_hpersist(context: &mut Context, arguments: &[&[u8]]) -> Co
 }
 
 pub(crate) fn execute_hgetex(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
-    let clause = FieldsClause::split(&arguments[2..]);
+    let clause = FieldsClause::split(&arguments[2..], 1);
     let mut expiry = ExpiryOption::Unspecified;
-    let mut options = Options::new(clause.options);
+    let mut options = Options::new(&clause.options);
     while let Some(keyword) = options.take_keyword() {
         expiry.parse_option(&keyword, &mut options, ExpiryOption::Persist)?;
     }
@@ -239,9 +255,9 @@ pub(crate) fn execute_hgetdel(context: &mut Context, arguments: &[&[u8]]) -> Com
 
 pub(crate) fn execute_hsetex(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let key = arguments[1];
-    let clause = FieldsClause::split(&arguments[2..]);
+    let clause = FieldsClause::split(&arguments[2..], 2);
     let (mut expects_key, mut expects_fields, mut expiry) = (None, None, ExpiryOption::Unspecified);
-    let mut options = Options::new(clause.options);
+    let mut options = Options::new(&clause.options);
     while let Some(keyword) = options.take_keyword() {
         match &*keyword {
             b"NX" if expects_key != Some(true) => expects_key = Some(false),

@@ -10,6 +10,7 @@ pub(crate) mod geo;
 pub(crate) mod hash;
 pub(crate) mod hash_expiry;
 pub(crate) mod hyperloglog;
+pub(crate) mod increx;
 pub(crate) mod json;
 pub(crate) mod key;
 pub(crate) mod lcs;

@@ -3,7 +3,7 @@
 use tercet_data::End::{Back, Front};
 use tercet_data::ValueType;
 
-use super::{Group, define_container, define_help};
+use super::{Group, LATER_COMMANDS_VERSION, define_container, define_help};
 use crate::handlers::expiry::TimeFormat::*;
 use crate::handlers::geo::search::{self, Syntax};
 use crate::handlers::hash::Projection;
@@ -12,8 +12,8 @@ use crate::handlers::sorted_set::range::RangeKind::*;
 use crate::handlers::sorted_set::{algebra, moves, range};
 use crate::handlers::stream::{group, info, pending, read, references};
 use crate::handlers::{
-    bitfield, bitmap, conditional_string, dump, expiry, geo, hash, hash_expiry, hyperloglog, key,
-    lcs, list, list_move, scan, set, sort, sorted_set, stream, string,
+    bitfield, bitmap, conditional_string, dump, expiry, geo, hash, hash_expiry, hyperloglog,
+    increx, key, lcs, list, list_move, scan, set, sort, sorted_set, stream, string,
 };
 use crate::keys::KeyLocator::*;
 use crate::residency::Residency::*;
@@ -157,6 +157,8 @@ fn define_string_commands() -> Vec<CommandSpec> {
         define_data("incr", 2, "write denyoom fast @string", |context, arguments| string::add_integer(context, arguments[1], 1))
             .with_key("RW access update"),
         define_data("incrby", 3, "write denyoom fast @string", string::execute_incrby).with_key("RW access update"),
+        define_data("increx", -2, "write denyoom fast @string", increx::execute_increx).with_key("RW access update")
+            .with_difference(REDIS_8_COMMAND).with_min_version(LATER_COMMANDS_VERSION),
         define_data("incrbyfloat", 3, "write denyoom fast @string", string::execute_incrbyfloat)
             .with_key("RW access update"),
         define_data("lcs", -3, "readonly @string", lcs::execute_lcs).with_keys(Range { first: 1, last: 2, step: 1 }, "RO access"),
@@ -514,7 +516,8 @@ fn define_stream_commands() -> Vec<CommandSpec> {
         define_data("xread", -4, "readonly blocking @stream", bind!(read::execute_xread, false))
             .with_keys(Streams(1), "RO access"),
         define_data("xreadgroup", -7, "write blocking @stream", bind!(read::execute_xread, true))
-            .with_keys(Streams(4), "RO access"),
+            .with_keys(Streams(4), "RO access")
+            .with_difference("Has the option `CLAIM` of Redis 8, which takes time in proportion to the group's pending entries."),
         define_data("xrevrange", -4, "readonly @stream", bind!(stream::execute_xrange, Back)).with_key("RO access"),
         define_data("xsetid", -3, "write denyoom fast @stream", stream::execute_xsetid).with_key("RW update"),
         define_data("xtrim", -4, "write @stream", stream::execute_xtrim)

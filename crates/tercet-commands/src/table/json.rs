@@ -18,7 +18,6 @@ pub(super) fn define_json_commands() -> Vec<CommandSpec> {
     let define_read = |name, arity, handler| define_data(name, arity, READ, handler).with_key("RO access");
     let define_debug = |name, arity, handler| {
         define_data(name, arity, "readonly @json", handler).with_keys(Index(2), "RO access")
-            .with_min_version(JSON_CLUSTER_VERSION)
     };
     let specs = [
         define_data("json.arrappend", -4, GROW, bind!(update::execute_insert, false)).with_key("RW insert"),

@@ -6,7 +6,12 @@ mod server;
 
 pub use server::ServerCommand;
 
+use tercet_wire::ClusterVersion;
+
 use crate::{CommandError, CommandSpec, Handler, StatelessHandler, introspection};
+
+/// The first cluster version with the commands that the previous release lacks, apart from JSON.
+const LATER_COMMANDS_VERSION: ClusterVersion = ClusterVersion(6);
 
 /// A family's name and commands.
 type Group = (&'static str, Vec<CommandSpec>);

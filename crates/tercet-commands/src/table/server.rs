@@ -1,7 +1,8 @@
 //! Commands that use the connection, the node or the cluster instead of one slot's data.
 
 use super::{
-    Group, define_container, define_help, define_refused, define_server, define_stateless,
+    Group, LATER_COMMANDS_VERSION, define_container, define_help, define_refused, define_server,
+    define_stateless,
 };
 use crate::handlers::standby;
 use crate::introspection;
@@ -78,6 +79,13 @@ pub enum ServerCommand {
     ModuleList,
     Monitor,
     Role,
+    CommandLogGet,
+    CommandLogLen,
+    CommandLogReset,
+    HotkeysGet,
+    HotkeysReset,
+    HotkeysStart,
+    HotkeysStop,
     SlowlogGet,
     SlowlogLen,
     SlowlogReset,
@@ -105,6 +113,7 @@ pub enum ServerCommand {
     Keys,
     RandomKey,
     Scan,
+    ClusterScan,
     Wait,
     WaitAof,
     Discard,
@@ -159,8 +168,12 @@ pub(super) fn define_groups() -> Vec<Group> {
                 define_help("client|help", "loading stale @connection"),
                 define_server("client|id", 2, "noscript loading stale @connection", ClientId),
                 define_server("client|info", 2, "noscript loading stale @connection", ClientInfo).with_tips("nondeterministic_output"),
-                define_server("client|kill", -3, "admin noscript loading stale @connection", ClientKill),
-                define_server("client|list", -2, "admin noscript loading stale @connection", ClientList).with_tips("nondeterministic_output").with_difference("The fields qbuf-free, argv-mem, rbs, rbp, obl and oll are 0, because those buffers do not exist."),
+                define_stateless("client|capa", -3, "noscript loading stale allow_busy @connection", |_, reply, _| {
+                    reply.write_ok();
+                    Ok(())
+                }).with_min_version(LATER_COMMANDS_VERSION).with_difference("Has no effect, as in a Valkey cluster."),
+                define_server("client|kill", -3, "admin noscript loading stale @connection", ClientKill).with_difference("Has the filters of Valkey 9, except `FLAGS` and `CAPA`."),
+                define_server("client|list", -2, "admin noscript loading stale @connection", ClientList).with_tips("nondeterministic_output").with_difference("Has the filters of `CLIENT KILL`. The fields qbuf-free, argv-mem, rbs, rbp, obl and oll are 0, because those buffers do not exist."),
                 define_server("client|maint_notifications", -3, "noscript loading stale @connection", ClientMaintNotifications).with_difference("Sends only SMIGRATED: after a takeover, and to some libraries after a handoff. Options are ignored."),
                 define_server("client|no-evict", 3, "admin noscript loading stale @connection", ClientNoEvict).with_difference("Accepted without effect."),
                 define_server("client|no-touch", 3, "noscript loading stale @connection", ClientNoTouch),
@@ -262,6 +275,19 @@ pub(super) fn define_groups() -> Vec<Group> {
             define_refused("save", 1, "admin noscript no_async_loading no_multi", ALREADY_DURABLE),
             define_refused("shutdown", -1, "admin noscript loading stale no_multi allow_busy", USE_DRAIN),
             define_refused("slaveof", 3, "admin noscript stale no_async_loading", NO_REPLICAS),
+            define_container("commandlog").with_subcommands(vec![
+                define_server("commandlog|get", 4, "admin loading stale", CommandLogGet).with_tips("request_policy:all_nodes nondeterministic_output").with_difference("As in Valkey 9. A request's size is that of its arguments."),
+                define_help("commandlog|help", "loading stale"),
+                define_server("commandlog|len", 3, "admin loading stale", CommandLogLen).with_tips("request_policy:all_nodes response_policy:agg_sum nondeterministic_output"),
+                define_server("commandlog|reset", 3, "admin loading stale", CommandLogReset).with_tips("request_policy:all_nodes response_policy:all_succeeded"),
+            ]).with_min_version(LATER_COMMANDS_VERSION),
+            define_container("hotkeys").with_subcommands(vec![
+                define_server("hotkeys|get", 2, "admin noscript", HotkeysGet).with_tips("nondeterministic_output request_policy:special response_policy:special").with_difference("As in Redis 8. A request's size is that of its arguments, and keys of over 512 bytes are left out."),
+                define_help("hotkeys|help", "loading stale"),
+                define_server("hotkeys|reset", 2, "admin noscript", HotkeysReset).with_tips("request_policy:special"),
+                define_server("hotkeys|start", -2, "admin noscript", HotkeysStart).with_tips("request_policy:special"),
+                define_server("hotkeys|stop", 2, "admin noscript", HotkeysStop).with_tips("request_policy:special"),
+            ]).with_min_version(LATER_COMMANDS_VERSION),
             define_container("slowlog").with_subcommands(vec![
                 define_server("slowlog|get", -2, "admin loading stale", SlowlogGet).with_tips("request_policy:all_nodes nondeterministic_output"),
                 define_help("slowlog|help", "loading stale"),
@@ -316,6 +342,8 @@ pub(super) fn define_groups() -> Vec<Group> {
             define_refused("migrate", -6, "write @keyspace @dangerous", "Use DUMP and RESTORE.").with_keys(Migrate, "RW access delete"),
             define_refused("move", 3, "write fast @keyspace", ONE_DATABASE),
             define_server("randomkey", 1, "readonly @keyspace", RandomKey).with_tips("request_policy:all_shards response_policy:special nondeterministic_output").with_difference("Chooses a non-empty slot first, so keys in small slots are more likely."),
+            define_server("clusterscan", -2, "readonly @keyspace", ClusterScan).with_tips("nondeterministic_output request_policy:special response_policy:special").with_min_version(LATER_COMMANDS_VERSION)
+                .with_difference("As in Valkey 9.1, but any node accepts any cursor and sends no redirect. The owner of the cursor's hash tag answers fastest."),
             define_server("scan", -2, "readonly @keyspace", Scan).with_tips("nondeterministic_output request_policy:special response_policy:special"),
             define_server("wait", 3, "@connection", Wait).with_tips("request_policy:all_shards response_policy:agg_min").with_difference("Returns once the connection's writes have committed, with the requested count up to 2 (zones), or 0 after an UNKNOWNOUTCOME, in a script, or after a write of the same transaction."),
             define_server("waitaof", 4, "noscript @connection", WaitAof).with_tips("request_policy:all_shards response_policy:agg_min").with_difference("Like WAIT."),

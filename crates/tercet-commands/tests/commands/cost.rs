@@ -20,7 +20,7 @@ const MAX_INLINE_TIME: Duration = Duration::from_millis(5);
 const CHEAP_COMMANDS: &str = "\
     get s|mget s s|getrange s 0 -1|substr s 0 9|strlen s|getbit s 9|setbit s 9 1|setrange s 9 v|\
     bitfield s set u8 #9 1|bitfield_ro s get u8 0|set s v|setex s 9 v|psetex s 9 v|setnx s v|mset z v|\
-    msetnx s v|incr s|decr s|incrby s 1|decrby s 1|del z|unlink h|exists h|touch h|type h|ttl h|pttl h|\
+    msetnx s v|incr s|increx s|decr s|incrby s 1|decrby s 1|del z|unlink h|exists h|touch h|type h|ttl h|pttl h|\
     expire z 9999|expireat z 9999|pexpire z 99999|pexpireat z 99999|persist z|expiretime z|\
     pexpiretime z|memory usage z|object encoding t|object freq t|object idletime t|object refcount t|\
     hget h 1|hmget h 1 2|hexists h 1|hlen h|hstrlen h 1|hset h 1 v|hmset h a v|hsetnx h b v|hdel h 2|\
@@ -76,7 +76,7 @@ const OTHER_COMMANDS: &str = "\
     geosearchstore d z fromlonlat -180 -85 byradius 999 km|georadius z -180 -85 999 km|\
     georadius_ro z -180 -85 999 km|georadiusbymember z 9999 999 km|georadiusbymember_ro z 9999 999 km|\
     xrange x 1 99999999|xrevrange x + -|xread streams x 0|xread count 0 streams x 0|\
-    xreadgroup group g c streams x 0|xreadgroup group count 1 streams x >|xtrim x maxlen 0|\
+    xreadgroup group g c streams x 0|xreadgroup group g c claim 0 count 1 streams x >|xreadgroup group count 1 streams x >|xtrim x maxlen 0|\
     xtrim x minid 99999999|xtrim x maxlen ~ 0 limit 0|xadd x maxlen = 1 * f v|xsetid x 9999999999999|\
     xautoclaim x g d 0 0 count 9999999|xpending x g - + 99999999|xinfo stream x full count 0|\
     xpending x g idle 99999999 - + 1|bitcount s 1 -2|bitpos s 1 9|xgroup create x new 0|xgroup createconsumer x g new|\
@@ -122,6 +122,8 @@ impl TestSlot {
                 self.now_ms += 2;
             }
             "j" => {
+                // A document has at most 64 MiB.
+                let length = length.min(2_000_000);
                 let members = String::from_iter((0..length).map(|index| format!("\"{index}\":1,")));
                 let (elements, string) = ("1,".repeat(length), "v".repeat(length));
                 let text = format!(

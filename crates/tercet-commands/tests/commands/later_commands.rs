@@ -5,17 +5,48 @@ use tercet_resp::Value;
 
 use crate::TestSlot;
 
-/// Each line has a random command and the reply of Redis 8.12, with `|` for the line ends.
-const TRANSCRIPT: &str = include_str!("redis-8.12-transcript.txt");
+/// Each line has a random command and the reply of Redis, with `|` for the line ends.
+const TRANSCRIPTS: [&str; 2] =
+    [include_str!("redis-8.12-transcript.txt"), include_str!("redis-8.8-transcript.txt")];
 
 #[test]
 fn replies_equal_those_of_redis_8() {
-    let mut slot = TestSlot::new();
-    for (index, line) in TRANSCRIPT.lines().enumerate() {
-        let (command, reply) = line.split_once(" => ").unwrap();
-        let expected = Value::parse(reply.replace('|', "\r\n").as_bytes()).unwrap().unwrap().0;
-        assert_eq!(slot.get_reply(command), expected, "line {}: {command}", index + 1);
+    for transcript in TRANSCRIPTS {
+        let mut slot = TestSlot::new();
+        for (index, line) in transcript.lines().enumerate() {
+            let (command, reply) = line.split_once(" => ").unwrap();
+            let expected = Value::parse(reply.replace('|', "\r\n").as_bytes()).unwrap().unwrap().0;
+            assert_eq!(slot.get_reply(command), expected, "line {}: {command}", index + 1);
+        }
     }
+}
+
+#[test]
+fn group_reader_claims_the_longest_idle_entries_before_new_ones() {
+    let mut slot = TestSlot::new();
+    for command in
+        ["XGROUP CREATE s g 0 MKSTREAM", "XADD s 1-0 f v", "XADD s 2-0 f v", "XADD s 3-0 f v"]
+    {
+        slot.get_reply(command);
+    }
+    slot.get_reply("XREADGROUP GROUP g alice STREAMS s >");
+    slot.now_ms += 10;
+    for command in ["XCLAIM s g alice 0 1-0", "XDEL s 2-0", "XADD s 4-0 f v", "XADD s 5-0 f v"] {
+        slot.get_reply(command);
+    }
+    slot.now_ms += 20;
+    slot.assert_reply(
+        "XREADGROUP GROUP g bob CLAIM 20 COUNT 3 NOACK STREAMS s >",
+        r#"[["s", [["3-0", ["f", "v"], 30, 1], ["1-0", ["f", "v"], 20, 2], ["4-0", ["f", "v"], 0, 0]]]]"#,
+    );
+    slot.assert_reply("XPENDING s g - + 9 bob", r#"[["1-0", "bob", 0, 3], ["3-0", "bob", 0, 2]]"#);
+    slot.assert_reply(
+        "XREADGROUP GROUP g bob CLAIM 1 STREAMS s >",
+        r#"[["s", [["5-0", ["f", "v"], 0, 0]]]]"#,
+    );
+    slot.now_ms += 5;
+    let outcome = slot.execute_command("XREADGROUP GROUP g carol CLAIM 25 BLOCK 0 STREAMS s >").0;
+    assert!(matches!(outcome, Outcome::WouldBlock(request) if request.retry_delay_ms == Some(20)));
 }
 
 #[test]

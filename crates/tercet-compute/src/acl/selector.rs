@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 
 use tercet_commands::{
-    AclCategories, CommandSpec, Handler, KeyFlags, ServerCommand, find_command, get_all_commands,
-    matches_glob,
+    AclCategories, CommandSpec, Handler, JSON_CLUSTER_VERSION, KeyFlags, ServerCommand,
+    find_command, get_all_commands, matches_glob,
 };
+use tercet_wire::ClusterVersion;
 
 use super::{Denial, describe_object};
 use crate::pubsub::ChannelKind;
 
+const DATABASE_RULES_VERSION: ClusterVersion = ClusterVersion(6);
 const SYNTAX_ERROR: &str = "Syntax error";
 const UNKNOWN_NAME_ERROR: &str = "Unknown command or category name in ACL";
 
@@ -30,6 +32,8 @@ pub(crate) struct Selector {
     command_rules: Vec<String>,
     key_patterns: Vec<KeyPattern>,
     channel_patterns: Vec<Vec<u8>>,
+    /// Whether database 0, which is the only one, is permitted.
+    allows_database: bool,
 }
 
 impl Default for Selector {
@@ -40,6 +44,7 @@ impl Default for Selector {
             command_rules: vec!["-@all".to_owned()],
             key_patterns: Vec::new(),
             channel_patterns: Vec::new(),
+            allows_database: true,
         }
     }
 }
@@ -63,6 +68,7 @@ fn find_sort_pattern<'a>(spec: &CommandSpec, arguments: &[&'a [u8]]) -> Option<&
 impl Selector {
     pub(super) fn is_unrestricted(&self) -> bool {
         !self.allowed_commands.contains(&false)
+            && self.allows_database
             && self.allows_all_keys()
             && self.allows_all_channels()
     }
@@ -88,6 +94,13 @@ impl Selector {
         };
         if !self.allowed_commands[spec.index]
             && !self.allowed_first_arguments.iter().any(is_first_argument)
+        {
+            return Err(Denial::Command(spec.name));
+        }
+        let data_categories = AclCategories::KEYSPACE | AclCategories::READ | AclCategories::WRITE;
+        if !self.allows_database
+            && (spec.categories.intersects(data_categories)
+                || spec.get_keys(arguments).next().is_some())
         {
             return Err(Denial::Command(spec.name));
         }
@@ -137,6 +150,12 @@ impl Selector {
             ("allkeys" | "~*", _) => self.add_key_pattern(b"*", true, true)?,
             ("resetchannels", _) => self.channel_patterns.clear(),
             ("allchannels" | "&*", _) => self.channel_patterns = vec![b"*".to_vec()],
+            ("alldbs", _) => self.allows_database = true,
+            ("resetdbs", _) => self.allows_database = false,
+            (rule, _) if let Some(list) = rule.strip_prefix("db=") => {
+                let indexes: Result<Vec<u32>, _> = list.split(',').map(str::parse).collect();
+                self.allows_database = indexes.or(Err(SYNTAX_ERROR))?.contains(&0);
+            }
             ("allcommands", _) => self.apply_command_rule("+@all")?,
             ("nocommands", _) => self.apply_command_rule("-@all")?,
             (_, [b'+' | b'-', ..]) => self.apply_command_rule(&lowercase_rule)?,
@@ -232,6 +251,20 @@ impl Selector {
         Ok(())
     }
 
+    /// The first cluster version whose nodes can decode all of the rules.
+    pub fn find_min_version(&self) -> ClusterVersion {
+        let find_version = |rule: &String| match &rule[1..] {
+            "@json" => Some(JSON_CLUSTER_VERSION),
+            // The name can end with a first argument.
+            name => (find_command(name.as_bytes()))
+                .or_else(|| find_command(name.split('|').next()?.as_bytes()))
+                .map(|spec| spec.min_cluster_version),
+        };
+        let versions = self.command_rules.iter().filter_map(find_version);
+        let versions = versions.chain((!self.allows_database).then_some(DATABASE_RULES_VERSION));
+        versions.fold(ClusterVersion::FIRST, ClusterVersion::max)
+    }
+
     pub fn collect_command_rules(&self) -> Vec<Vec<u8>> {
         self.command_rules.iter().map(|rule| rule.clone().into()).collect()
     }
@@ -253,6 +286,7 @@ impl Selector {
         let mut rules = self.collect_key_rules();
         rules.extend((!self.allows_all_channels()).then(|| b"resetchannels".to_vec()));
         rules.extend(self.collect_channel_rules());
+        rules.extend((!self.allows_database).then(|| b"resetdbs".to_vec()));
         rules.extend(self.collect_command_rules());
         rules
     }

@@ -32,7 +32,19 @@ impl ServerContext<'_> {
         name: &[u8],
         rules: &[&[u8]],
     ) -> CommandResult {
-        self.update_users(command, |users| Ok(users.apply_rules(name, rules)?)).await?;
+        let version = self.node.network.get_cluster_version();
+        let update = |users: &mut Users| {
+            users.apply_rules(name, rules)?;
+            // A node that cannot decode one stored rule cannot load any user.
+            (users.find(name).iter().flat_map(|user| &user.selectors)).try_for_each(|selector| {
+                tercet_commands::check_cluster_version(
+                    "an ACL rule",
+                    selector.find_min_version(),
+                    version,
+                )
+            })
+        };
+        self.update_users(command, update).await?;
         self.reply.write_ok();
         Ok(())
     }

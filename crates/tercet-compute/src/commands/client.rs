@@ -1,22 +1,20 @@
 //! The CLIENT subcommands, except those of tracking.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tercet_commands::{CommandError, CommandResult};
 
+use super::client_filters::make_address_filter;
 use super::{
     ServerContext, parse_integer, parse_keyword, parse_switch, parse_timeout_ms, quote_argument,
 };
-use crate::clients::{BlockState, Client, describe_client};
+use crate::clients::{BlockState, describe_client};
 use crate::replication::read_time;
 use crate::session::ReplyMode;
 use crate::worker::TimeSlice;
 
 /// Names are not charged to `--max-client-memory`.
 const MAX_NAME_BYTES: usize = 16 << 10;
-
-type ClientFilter<'a> = Box<dyn Fn(&Client) -> bool + 'a>;
 
 /// Refuses whatever would make a line of CLIENT LIST ambiguous.
 fn parse_printable(value: &[u8], description: &str) -> CommandResult<String> {
@@ -33,19 +31,6 @@ fn parse_printable(value: &[u8], description: &str) -> CommandResult<String> {
 
 pub(super) fn parse_client_name(name: &[u8]) -> CommandResult<String> {
     parse_printable(name, "Client names")
-}
-
-fn parse_type_filter(name: &[u8]) -> CommandResult<ClientFilter<'static>> {
-    Ok(match &*parse_keyword(name) {
-        "normal" => Box::new(|client| !client.is_subscribed()),
-        "pubsub" => Box::new(Client::is_subscribed),
-        "master" | "replica" | "slave" => Box::new(|_| false),
-        _ => return Err(format!("Unknown client type '{}'", quote_argument(name)).into()),
-    })
-}
-
-fn make_address_filter(address: &[u8]) -> ClientFilter<'_> {
-    Box::new(move |client| client.endpoints.remote.to_string().as_bytes() == address)
 }
 
 impl ServerContext<'_> {
@@ -98,21 +83,7 @@ impl ServerContext<'_> {
     }
 
     pub(super) async fn execute_client_list(&mut self, operands: &[&[u8]]) -> CommandResult {
-        let clients = match operands {
-            [] => self.find_clients(&[]),
-            [option, name] if option.eq_ignore_ascii_case(b"type") => {
-                self.find_clients(&[parse_type_filter(name)?])
-            }
-            [option, ids @ ..] if option.eq_ignore_ascii_case(b"id") && !ids.is_empty() => {
-                let mut clients = Vec::new();
-                for id in ids {
-                    let id = parse_integer(id).map_err(|_| "Invalid client ID")?;
-                    clients.extend(self.node.clients.find(id as u64));
-                }
-                clients
-            }
-            _ => return Err(CommandError::Syntax),
-        };
+        let clients = self.find_clients(&self.parse_client_filters(operands, false)?);
         let (mut text, mut time_slice) = (String::new(), TimeSlice::start());
         for client in clients {
             text += &(describe_client(&client) + "\n");
@@ -122,16 +93,10 @@ impl ServerContext<'_> {
         Ok(())
     }
 
-    fn find_clients(&self, filters: &[ClientFilter]) -> Vec<Arc<Client>> {
-        let mut clients = self.node.clients.collect_all();
-        clients.retain(|client| filters.iter().all(|filter| filter(client)));
-        clients
-    }
-
     pub(super) fn execute_client_kill(&mut self, operands: &[&[u8]]) -> CommandResult {
         let clients = match operands {
             [address] => self.find_clients(&[make_address_filter(address)]),
-            _ => self.find_clients(&self.parse_kill_filters(operands)?),
+            _ => self.find_clients(&self.parse_client_filters(operands, true)?),
         };
         for client in &clients {
             if client.id == self.session.client.id { client.request_close() } else { client.kill() }
@@ -142,43 +107,6 @@ impl ServerContext<'_> {
             (_, client_count) => self.reply.write_count(client_count),
         }
         Ok(())
-    }
-
-    fn parse_kill_filters<'a>(&self, options: &[&'a [u8]]) -> CommandResult<Vec<ClientFilter<'a>>> {
-        let mut filters = Vec::<ClientFilter>::new();
-        let mut skipped_id = Some(self.session.client.id);
-        for pair in options.chunks(2) {
-            let &[option, value] = pair else { return Err(CommandError::Syntax) };
-            match (&*parse_keyword(option), &*parse_keyword(value)) {
-                ("id", _) => match parse_integer(value) {
-                    Ok(id @ 1..) => filters.push(Box::new(move |client| client.id == id as u64)),
-                    _ => return Err("client-id should be greater than 0".into()),
-                },
-                ("type", _) => filters.push(parse_type_filter(value)?),
-                ("addr", _) => filters.push(make_address_filter(value)),
-                ("laddr", _) => filters.push(Box::new(move |client| {
-                    client.endpoints.local.to_string().as_bytes() == value
-                })),
-                ("user", _) if self.session.metadata.users.find(value).is_none() => {
-                    return Err(format!("No such user '{}'", quote_argument(value)).into());
-                }
-                ("user", _) => filters.push(Box::new(move |client| {
-                    client.details.lock().user_name.as_bytes() == value
-                })),
-                ("maxage", _) => match parse_integer(value) {
-                    Ok(seconds @ 1..) => filters.push(Box::new(move |client| {
-                        read_time().duration_since(client.creation_time).as_secs() >= seconds as u64
-                    })),
-                    Ok(_) => return Err("maxage should be greater than 0".into()),
-                    Err(_) => return Err("maxage is not an integer or out of range".into()),
-                },
-                ("skipme", "yes") => skipped_id = Some(self.session.client.id),
-                ("skipme", "no") => skipped_id = None,
-                _ => return Err(CommandError::Syntax),
-            }
-        }
-        filters.push(Box::new(move |client| Some(client.id) != skipped_id));
-        Ok(filters)
     }
 
     pub(super) fn execute_client_pause(&mut self, arguments: &[&[u8]]) -> CommandResult {

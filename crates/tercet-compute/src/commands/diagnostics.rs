@@ -1,4 +1,4 @@
-//! SLOWLOG, LATENCY, MONITOR, MEMORY, DEBUG and TIME.
+//! SLOWLOG, COMMANDLOG, LATENCY, MONITOR, MEMORY, DEBUG and TIME.
 
 use std::fmt::Write;
 use std::time::Duration;
@@ -65,21 +65,31 @@ impl ServerContext<'_> {
     }
 
     pub(super) fn execute_slowlog_get(&mut self, arguments: &[&[u8]]) -> CommandResult {
-        let max_count = match &arguments[2..] {
-            [] => 10,
-            [count] => match parse_integer(count) {
-                Ok(count @ -1..) => usize::try_from(count).unwrap_or(usize::MAX),
-                _ => return Err("count should be greater than or equal to -1".into()),
-            },
-            _ => return Err(CommandError::from_subcommand_syntax(arguments)),
+        match &arguments[2..] {
+            [] => self.execute_commandlog_get(b"10", b"slow"),
+            [count] => self.execute_commandlog_get(count, b"slow"),
+            _ => Err(CommandError::from_subcommand_syntax(arguments)),
+        }
+    }
+
+    pub(super) fn execute_commandlog_get(&mut self, count: &[u8], kind: &[u8]) -> CommandResult {
+        let max_count = match parse_integer(count) {
+            Ok(count @ -1..) => usize::try_from(count).unwrap_or(usize::MAX),
+            _ => return Err("count should be greater than or equal to -1".into()),
         };
-        self.node.slow_log.write_entries(max_count, &mut self.reply);
+        self.node.command_logs.find_log(kind)?.write_entries(max_count, &mut self.reply);
         Ok(())
     }
 
-    pub(super) fn execute_slowlog_reset(&mut self) {
-        self.node.slow_log.clear();
+    pub(super) fn execute_commandlog_len(&mut self, kind: &[u8]) -> CommandResult {
+        self.reply.write_count(self.node.command_logs.find_log(kind)?.get_length());
+        Ok(())
+    }
+
+    pub(super) fn execute_commandlog_reset(&mut self, kind: &[u8]) -> CommandResult {
+        self.node.command_logs.find_log(kind)?.clear();
         self.reply.write_ok();
+        Ok(())
     }
 
     pub(super) fn execute_latency_latest(&mut self) {

@@ -40,17 +40,17 @@ impl Confirmation {
             Publish | Eval | EvalRo | EvalSha | EvalShaRo | Fcall | FcallRo | FunctionDump
             | FunctionList | FunctionKill | ScriptKill | AclDryRun | AclGetUser | AclList
             | AclLog | AclUsers | ClientKill | ClientList | ClientPause | ClientUnpause
-            | ClientUnblock | Monitor | SlowlogGet | SlowlogReset | LatencyReset
-            | ConfigResetStat | PubsubChannels | PubsubShardChannels | ScriptFlush | Debug => {
-                Self::Required
-            }
+            | ClientUnblock | Monitor | CommandLogGet | CommandLogReset | HotkeysGet
+            | HotkeysReset | HotkeysStart | HotkeysStop | SlowlogGet | SlowlogReset
+            | LatencyReset | ConfigResetStat | PubsubChannels | PubsubShardChannels
+            | ScriptFlush | Debug => Self::Required,
             // It reads former slots from storage, without a lease.
-            Scan => Self::Required,
+            Scan | ClusterScan => Self::Required,
             // Clients send INFO when they connect, so without a confirmation it only omits statistics.
             Info if session.needs_confirmed_statistics() => Self::Attempted,
             ClusterSlotStats | FunctionStats | LatencyDoctor | LatencyGraph | LatencyHistogram
             | LatencyHistory | LatencyLatest | MemoryDoctor | MemoryStats | PubsubNumPat
-            | PubsubNumSub | PubsubShardNumSub | SlowlogLen
+            | PubsubNumSub | PubsubShardNumSub | SlowlogLen | CommandLogLen
                 if session.needs_confirmed_statistics() =>
             {
                 Self::Required

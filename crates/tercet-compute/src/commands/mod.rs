@@ -2,6 +2,7 @@
 
 mod acl;
 mod client;
+mod client_filters;
 mod client_tracking;
 mod cluster;
 mod config;
@@ -12,6 +13,7 @@ mod data_command;
 mod diagnostics;
 mod exec_conditions;
 mod fence;
+mod hotkeys;
 mod info;
 mod keyless;
 mod keyspace;
@@ -125,8 +127,21 @@ impl ServerContext<'_> {
             Monitor => self.execute_monitor()?,
             Role => self.execute_role(),
             SlowlogGet => self.execute_slowlog_get(arguments)?,
-            SlowlogLen => self.reply.write_count(self.node.slow_log.get_length()),
-            SlowlogReset => self.execute_slowlog_reset(),
+            SlowlogLen => self.execute_commandlog_len(b"slow")?,
+            SlowlogReset => self.execute_commandlog_reset(b"slow")?,
+            CommandLogGet => self.execute_commandlog_get(operands[0], operands[1])?,
+            CommandLogLen => self.execute_commandlog_len(operands[0])?,
+            CommandLogReset => self.execute_commandlog_reset(operands[0])?,
+            HotkeysGet => self.node.key_profiler.write_profile(&mut self.reply),
+            HotkeysReset => {
+                self.node.key_profiler.reset_profile().map(|()| self.reply.write_ok())?
+            }
+            HotkeysStart => {
+                self.node.key_profiler.start_profile(hotkeys::parse_profile_options(operands)?)?;
+                self.reply.write_ok();
+            }
+            HotkeysStop if self.node.key_profiler.stop_profile() => self.reply.write_ok(),
+            HotkeysStop => self.reply.write_null(),
             StandbyMetadata => {
                 Box::pin(self.execute_standby_metadata(&copy_command(), operands)).await?
             }
@@ -152,6 +167,7 @@ impl ServerContext<'_> {
             FlushAll | FlushDb => self.execute_flushall(operands).await?,
             Keys => self.execute_keys(operands[0]).await?,
             RandomKey => self.execute_randomkey().await?,
+            ClusterScan => self.execute_clusterscan(operands[0], &operands[1..]).await?,
             Scan => self.execute_scan(operands[0], &operands[1..]).await?,
 
             Multi => self.execute_multi()?,

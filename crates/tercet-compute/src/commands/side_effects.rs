@@ -19,6 +19,7 @@ pub(super) fn is_irreversible(command: ServerCommand) -> bool {
         || matches!(command, Subscribe | Psubscribe | Unsubscribe | Punsubscribe | Sunsubscribe);
     let changes_node = matches!(command, ClientKill | ClientPause | ClientUnpause | ClientUnblock)
         || matches!(command, AclLog | ConfigResetStat | LatencyReset | SlowlogReset)
+        || matches!(command, CommandLogReset | HotkeysReset | HotkeysStart | HotkeysStop)
         || matches!(command, ScriptKill | FunctionKill);
     let changes_cluster = matches!(command, AclDelUser | AclSetUser | ConfigSet | ScriptFlush)
         || matches!(command, FunctionDelete | FunctionFlush | FunctionLoad | FunctionRestore);

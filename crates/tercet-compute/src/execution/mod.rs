@@ -116,6 +116,7 @@ pub(crate) struct Execution {
     pub uses_committed_view: bool,
     /// The setting of CLIENT NO-TOUCH.
     pub is_no_touch: bool,
+    pub has_valkey_json_replies: bool,
     /// No reply can reach the client.
     pub is_client_reset: bool,
     /// The length at which the next command's reply is discarded.
@@ -176,6 +177,7 @@ impl Execution {
             script_charge: None,
             uses_committed_view: false,
             is_no_touch: false,
+            has_valkey_json_replies: false,
             is_client_reset: false,
             max_reply_bytes: usize::MAX,
             input: None,
@@ -307,6 +309,7 @@ impl Execution {
             .then(|| log.resolve_wall_clock_ms(self.now));
         let clock_uncertainty_ms = log.get_clock_uncertainty_ms(self.now);
         let (dump_dialect, standby_id) = (self.dump_dialect, self.standby_id);
+        let has_valkey_json_replies = self.has_valkey_json_replies;
         let cluster_version = self.worker.node.network.get_cluster_version();
         let (mut internal_error, mut has_relative_deadline) = (None, false);
         let outcome;
@@ -332,6 +335,7 @@ impl Execution {
             (context.events, context.wall_clock_ms) = (events, wall_clock_ms);
             (context.clock_uncertainty_ms, context.standby_id) = (clock_uncertainty_ms, standby_id);
             (context.dialect, context.cluster_version) = (dump_dialect, cluster_version);
+            context.has_valkey_json_replies = has_valkey_json_replies;
             context.key_frequencies = Some(key_statistics);
             (context.is_retry, context.is_no_touch) = (is_retry, is_no_touch);
             let outcome = spec.execute(&mut context, arguments);

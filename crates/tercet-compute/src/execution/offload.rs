@@ -128,7 +128,8 @@ impl Execution {
     /// which may belong to another thread.
     fn take_transfer(&mut self) -> impl FnOnce(&mut Self) + Send + use<> {
         let slot_state = (self.locked_slot.take(), self.now_ms, self.uses_committed_view);
-        let client_state = (self.writer, self.is_no_touch, self.max_reply_bytes);
+        let client_state =
+            (self.writer, self.is_no_touch, self.has_valkey_json_replies, self.max_reply_bytes);
         let changes = (take(&mut self.effects), self.flags, take(&mut self.missed_keys));
         let results = (self.events.take(), take(&mut self.messages), take(&mut self.key_counts));
         let failure = (self.is_rolled_back, self.internal_error.take());
@@ -137,7 +138,12 @@ impl Execution {
             (target.clock_offset, target.has_relative_deadline, target.standby_id) = clock_state;
             (target.is_rolled_back, target.internal_error) = failure;
             (target.locked_slot, target.now_ms, target.uses_committed_view) = slot_state;
-            (target.writer, target.is_no_touch, target.max_reply_bytes) = client_state;
+            (
+                target.writer,
+                target.is_no_touch,
+                target.has_valkey_json_replies,
+                target.max_reply_bytes,
+            ) = client_state;
             (target.effects, target.flags, target.missed_keys) = changes;
             (target.events, target.messages, target.key_counts) = results;
         }

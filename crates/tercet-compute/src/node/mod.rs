@@ -27,10 +27,11 @@ use crate::client_memory::ClientMemory;
 use crate::clients::Clients;
 use crate::config::ComputeConfig;
 use crate::config::split_address;
-use crate::diagnostics::{LatencyMonitor, Monitors, SlowLog};
+use crate::diagnostics::{CommandLogs, LatencyMonitor, Monitors};
 use crate::event_loops::count_event_loops;
 use crate::forwarding::{Continuity, Tunnels};
 use crate::key_counts::KeyCounts;
+use crate::key_profile::KeyProfiler;
 use crate::keyspace_calls::KeyspaceCalls;
 use crate::metadata::MetadataCache;
 use crate::ownership::Ownership;
@@ -94,7 +95,8 @@ pub(crate) struct Node {
     pub running_scripts: RunningScripts,
     pub topology_replies: TopologyReplies,
     pub self_redirects: Mutex<SelfRedirects>,
-    pub slow_log: SlowLog,
+    pub command_logs: CommandLogs,
+    pub key_profiler: KeyProfiler,
     pub latency_monitor: LatencyMonitor,
     pub acl_log: AclLog,
 }
@@ -148,7 +150,8 @@ impl Node {
             running_scripts: RunningScripts::default(),
             topology_replies: TopologyReplies::default(),
             self_redirects: Mutex::default(),
-            slow_log: SlowLog::default(),
+            command_logs: CommandLogs::default(),
+            key_profiler: KeyProfiler::default(),
             latency_monitor: LatencyMonitor::default(),
             acl_log: AclLog::default(),
         }));

@@ -25,6 +25,8 @@ pub(super) enum Wakeup {
 pub(super) struct BlockedCommand {
     waiter: Arc<Waiter>,
     deadline: Option<Instant>,
+    /// When the command executes again although no key has changed. It precedes `deadline`.
+    retry_time: Option<Instant>,
 }
 
 impl BlockedCommand {
@@ -41,15 +43,17 @@ impl BlockedCommand {
             let arguments: Vec<_> = arguments.iter().map(Vec::as_slice).collect();
             command = OwnedCommand::new(command.spec, command.slot, &arguments);
         }
+        let add_to_now = |delay_ms| Instant::now().checked_add(Duration::from_millis(delay_ms));
         let deadline = match previous {
             Some(previous) => previous.deadline,
-            None => (request.timeout_ms.map(Duration::from_millis))
-                .and_then(|timeout| Instant::now().checked_add(timeout)),
+            None => request.timeout_ms.and_then(add_to_now),
         };
+        let retry_time = (request.retry_delay_ms.and_then(add_to_now))
+            .filter(|&time| deadline.is_none_or(|deadline| time < deadline));
         let waiter = Waiter::new(request.keys, command, state.protocol, state.client.clone());
         execution.get_observers().add_waiter(&waiter);
         state.client.block_state.store(BlockState::Blocked);
-        Self { waiter, deadline }
+        Self { waiter, deadline, retry_time }
     }
 
     pub fn get_command(&self) -> &OwnedCommand {
@@ -77,7 +81,7 @@ impl BlockedCommand {
             if is_blocked { Poll::Pending } else { Poll::Ready(()) }
         });
         let timeout = async {
-            match self.deadline {
+            match self.retry_time.or(self.deadline) {
                 Some(deadline) => sleep_until(deadline).await,
                 None => pending().await,
             }
@@ -95,7 +99,8 @@ impl BlockedCommand {
             }
             WaiterState::Waiting | WaiterState::Finished => {
                 slots.update_observers(slot, |observers| observers.remove_waiter(waiter)).await;
-                if client.is_input_closed() {
+                let is_retry_due = self.retry_time.is_some() && block_state == BlockState::Blocked;
+                if is_retry_due || client.is_input_closed() {
                     return Ok(Wakeup::Retry);
                 }
                 let mut reply = ReplyWriter::new(output, state.protocol);

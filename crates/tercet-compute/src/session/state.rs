@@ -181,6 +181,7 @@ impl SessionState {
         let mut execution = Execution::new(self.worker, Some(self.client.id), settings, now);
         execution.uses_committed_view = may_read_committed;
         execution.is_no_touch = self.is_no_touch;
+        execution.has_valkey_json_replies = self.client.get_profile().expects_valkey_json;
         execution.is_client_reset = self.client.is_reset.load(Relaxed);
         execution
     }
@@ -285,7 +286,7 @@ impl SessionState {
         }
     }
 
-    /// Updates the statistics and the slow log after a command has written `reply`.
+    /// Updates the statistics and the command logs after a command has written `reply`.
     #[inline]
     pub fn record_call(
         &self,
@@ -305,20 +306,31 @@ impl SessionState {
                 self.worker.statistics.record_error(reply);
             }
         }
+        let request_bytes = arguments.iter().map(|bytes| bytes.len() as u64).sum();
         if let (Origin::Client, Some(slot)) = (origin, locked_slot) {
             let statistics = self.node.slots.get_statistics(slot);
             statistics.operation_count.add(1);
             statistics.duration_ns.add(duration.as_nanos() as u64);
-            statistics.input_bytes.add(arguments.iter().map(|bytes| bytes.len() as u64).sum());
+            statistics.input_bytes.add(request_bytes);
             statistics.output_bytes.add(reply.len() as u64);
         }
         if let Handler::Data(_) = spec.handler {
             self.worker.sample_keys(spec, arguments);
         }
         let settings = &self.metadata.settings;
-        if duration >= settings.slow_log_threshold && origin != Origin::Script {
-            let max_length = settings.slow_log_max_length;
-            self.node.slow_log.record_command(&self.client, spec, arguments, duration, max_length);
+        let values = [duration.as_micros() as u64, request_bytes, reply.len() as u64];
+        for (index, (threshold, max_length)) in settings.command_log_limits.into_iter().enumerate()
+        {
+            if values[index] >= threshold && origin != Origin::Script {
+                let log = &self.node.command_logs.0[index];
+                log.record_command(&self.client, spec, arguments, values[index], max_length);
+            }
+        }
+        // The commands of a transaction count by themselves, and those of a script do not.
+        if self.node.key_profiler.is_active() && origin != Origin::Script && spec.name != "exec" {
+            let usage = [duration.as_nanos() as u64, request_bytes + reply.len() as u64];
+            let keys = Vec::from_iter(spec.get_keys(arguments));
+            self.node.key_profiler.record_command(locked_slot, &keys, usage);
         }
         if duration >= settings.latency_threshold {
             self.node.latency_monitor.record_command(spec, duration);

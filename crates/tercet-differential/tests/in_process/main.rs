@@ -7,7 +7,7 @@ use tercet_differential::{
 use tercet_resp::{Protocol, Value};
 
 const LATER_COMMANDS: &str =
-    "blmovem bzmove delex digest lmovem msetex xackdel xdelex xnack zmove zmovemember";
+    "blmovem bzmove delex digest increx lmovem msetex xackdel xdelex xnack zmove zmovemember";
 
 #[test]
 fn every_data_command_matches_its_reference() {
@@ -20,8 +20,10 @@ fn every_data_command_matches_its_reference() {
         },
     );
     // Later commands are compared with a recording instead.
-    let transcript =
-        include_str!("../../../tercet-commands/tests/commands/redis-8.12-transcript.txt");
+    let transcript = concat!(
+        include_str!("../../../tercet-commands/tests/commands/redis-8.12-transcript.txt"),
+        include_str!("../../../tercet-commands/tests/commands/redis-8.8-transcript.txt")
+    );
     let successes = transcript.lines().filter(|line| !line.contains(" => -"));
     let recorded_names: Vec<_> = successes.filter_map(|line| line.split(' ').next()).collect();
     let is_recorded = |name: &str| {
@@ -77,7 +79,7 @@ fn is_later_option(argument: &Value) -> bool {
     match get_text("token") {
         Some("COUNT") => get_text("type") == Some("pure-token"),
         Some(token) => {
-            "ANDOR BYPOLYGON DIFF DIFF1 IFDEQ IFDNE IFEQ IFNE KEEPREF MAXAGE NOVALUES ONE"
+            "ANDOR BYPOLYGON CLAIM DIFF DIFF1 IFDEQ IFDNE IFEQ IFNE KEEPREF MAXAGE NOVALUES ONE"
                 .split(' ')
                 .any(|option| option == token)
         }

@@ -119,14 +119,13 @@ fn classify_foreign_command(arguments: &[&[u8]]) -> Result<Option<CommandKind>> 
 /// Whether the writes of a command that Tercet lacks can be imported all the same. `name` is as in
 /// `INFO commandstats`.
 pub fn is_translated_command(name: &str) -> bool {
-    const NAMES: [&str; 11] = [
+    const NAMES: [&str; 10] = [
         "restore-asking",
         "bitconvert",
         "bitroarop",
         "bless",
         "cluster",
         "himport",
-        "increx",
         "sflush",
         "trimslots",
         "xcfgset",

@@ -96,6 +96,7 @@ const CONFORMING: ClientProfile = ClientProfile {
     reads_push_inside_pipeline: false,
     moves_channels_on_map_reload: false,
     drops_failed_node_in_scan: false,
+    expects_valkey_json: false,
     may_loop_on_redirects: false,
     may_inspect_listed_keys: false,
 };
@@ -124,6 +125,7 @@ const FRED: ClientProfile = ClientProfile {
 };
 
 const GLIDE: ClientProfile = ClientProfile {
+    expects_valkey_json: true,
     // It repeats no request that has timed out.
     failover_retry: FailoverRetry {
         uses_random_nodes: true,

@@ -143,6 +143,8 @@ pub struct ClientProfile {
     pub moves_channels_on_map_reload: bool,
     /// It drops a node that fails during its first round of SCAN calls, and keeps the others' replies.
     pub drops_failed_node_in_scan: bool,
+    /// Its JSON helpers expect the replies of Valkey JSON in RESP3, and not those of RedisJSON.
+    pub expects_valkey_json: bool,
     /// It may never reopen a failed connection, and ask another node for that one's slots without end.
     pub may_loop_on_redirects: bool,
     /// It may be a tool that reads the keys that SCAN has listed, and exits on MOVED.

@@ -189,6 +189,15 @@ fn documents_are_refused_until_the_upgrade_is_finalized() {
         "MULTI\nINCR k\nJSON.SET {k}document $ 1\nEXEC\nGET k",
         "+OK | +QUEUED | +QUEUED | -ERR json.set needs cluster version 6... | '1'",
     );
+    for rule in
+        ["+@json", "+json.debug|memory", "+json.get|key", "-hotkeys", "(+client|capa)", "db=1"]
+    {
+        client.assert_replies(
+            &format!("ACL SETUSER user {rule}"),
+            "-ERR an ACL rule needs cluster version 6...",
+        );
+    }
+    client.assert_replies("ACL SETUSER user +@read db=0 +client|id", "+OK");
     wait_until("the upgrade is finalized", DEFAULT_TIMEOUT, || {
         let mut command = std::process::Command::new(find_tercet_binary());
         let controllers = cluster.get_addresses(Role::Controller).join(",");

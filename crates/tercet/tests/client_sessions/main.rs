@@ -19,6 +19,7 @@ mod key_statistics;
 mod keyspace;
 mod large_keys;
 mod large_replies;
+mod later_commands;
 mod library_retries;
 mod loading_keys;
 mod many_arguments;

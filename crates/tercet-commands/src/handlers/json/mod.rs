@@ -55,6 +55,11 @@ fn read_document<R>(
     context.transaction.read_json(key, |draft| read(draft, &mut context.reply))?
 }
 
+/// Whether the command replies as RedisJSON does in RESP3: with an array, for any path.
+fn has_native_reply(context: &Context) -> bool {
+    context.reply.is_resp3() && !context.has_valkey_json_replies
+}
+
 /// RedisJSON's events are in the module class, and Valkey JSON's in the generic class.
 fn emit_event(context: &mut Context, name: &'static str, key: &[u8]) {
     context.emit_event(EventClasses::GENERIC | EventClasses::MODULE, name, key);

@@ -9,7 +9,7 @@ use tercet_resp::ReplyWriter;
 
 use super::{
     MISSING_KEY_MESSAGE, ROOT_PATH, check_argument_count, create_budget, get_path_argument,
-    make_path_error, read_document, write_number,
+    has_native_reply, make_path_error, read_document, write_number,
 };
 use crate::arguments::{Keyword, parse_integer};
 use crate::{CommandError, CommandResult, Context};
@@ -207,7 +207,7 @@ fn charge_traversal(budget: &mut Budget, value: Value) -> CommandResult {
 
 pub(crate) fn execute_type(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     check_argument_count(arguments, 3)?;
-    if context.reply.is_resp3() {
+    if has_native_reply(context) {
         context.reply.write_array_header(1);
     }
     Query::ANY_VALUE.execute(context, arguments, |reply, value, _| {

@@ -8,7 +8,7 @@ use tercet_resp::ReplyWriter;
 
 use super::{
     MISSING_KEY_MESSAGE, ROOT_PATH, apply_deltas, check_argument_count, create_budget,
-    get_path_argument, make_path_error, read_document, write_number,
+    get_path_argument, has_native_reply, make_path_error, read_document, write_number,
 };
 use crate::arguments::{parse_integer, resolve_index_range};
 use crate::{CommandError, CommandResult, Context};
@@ -42,7 +42,7 @@ trait Update: Sized {
         path_text: &[u8],
         event: &'static str,
     ) -> CommandResult {
-        let path = Path::parse(path_text)?;
+        let (path, is_native) = (Path::parse(path_text)?, has_native_reply(context));
         let deltas = read_document(context, arguments[1], |draft, reply| {
             let root = draft.get_root().ok_or(MISSING_KEY_MESSAGE)?;
             let (mut budget, mut deltas) =
@@ -54,7 +54,7 @@ trait Update: Sized {
                 }
             }
             let legacy_path = path.is_legacy().then_some(path_text);
-            self.write_reply(&matches, &mut Output { reply, budget, legacy_path })?;
+            self.write_reply(&matches, &mut Output { reply, budget, legacy_path, is_native })?;
             Ok(deltas)
         })?;
         apply_deltas(context, arguments[1], &deltas, event)
@@ -83,6 +83,7 @@ struct Output<'a, 'r> {
     reply: &'a mut ReplyWriter<'r>,
     budget: Budget,
     legacy_path: Option<&'a [u8]>,
+    is_native: bool,
 }
 
 impl Output<'_, '_> {
@@ -151,10 +152,10 @@ impl Update for Arithmetic<'_> {
         output.write_text(&self.compute_result(old)?)
     }
 
-    /// RESP3 has an array for either kind of path. RESP2 has JSON text.
+    /// A native reply is an array for either kind of path. The other is JSON text.
     fn write_reply(&self, matches: &Matches, output: &mut Output) -> CommandResult {
         let mut results = matches.iter().map(|(_, old)| self.compute_result(old));
-        if output.reply.is_resp3() {
+        if output.is_native {
             output.reply.write_array_header(matches.len());
             return results
                 .try_for_each(|result| result.map(|new| write_number(output.reply, new)));

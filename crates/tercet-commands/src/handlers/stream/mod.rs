@@ -25,6 +25,10 @@ fn apply_delta(context: &mut Context, key: &[u8], delta: StreamDelta) -> Command
 
 fn write_entry(reply: &mut ReplyWriter, entry: StreamEntry) {
     reply.write_array_header(2);
+    write_id_and_fields(reply, entry);
+}
+
+fn write_id_and_fields(reply: &mut ReplyWriter, entry: StreamEntry) {
     write_id(reply, entry.id);
     reply.write_array_header(entry.field_count * 2);
     for (name, value) in entry.iter_fields() {

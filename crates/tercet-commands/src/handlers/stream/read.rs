@@ -3,13 +3,17 @@
 use std::ops::Bound;
 
 use tercet_data::AccessError;
-use tercet_data::stream::{Delivery, Stream, StreamEntry, StreamId};
+use tercet_data::stream::{ConsumerGroup, Delivery, Stream, StreamEntry, StreamId};
+use tercet_resp::ReplyWriter;
 
 use super::group::GroupPath;
 use super::id::{parse_id, write_id};
-use super::{write_array, write_entry};
+use super::{write_array, write_entry, write_id_and_fields};
 use crate::arguments::{Options, check_timeout, get_command_name, parse_integer};
 use crate::{CommandError, CommandResult, Context};
+
+/// A blocked reader with `CLAIM` looks for entries that were delivered meanwhile at most this often.
+const MIN_CLAIM_INTERVAL_MS: u64 = 100;
 
 #[derive(Default)]
 struct ReadRequest<'a> {
@@ -19,6 +23,8 @@ struct ReadRequest<'a> {
     /// The group and consumer names of XREADGROUP.
     reader: Option<(&'a [u8], &'a [u8])>,
     skips_acknowledgement: bool,
+    /// The option `CLAIM`.
+    min_idle_ms: Option<u64>,
     keys: &'a [&'a [u8]],
     ids: &'a [&'a [u8]],
 }
@@ -48,6 +54,14 @@ impl<'a> ReadRequest<'a> {
                 b"GROUP" => {
                     request.reader = Some((options.take_operand()?, options.take_operand()?));
                     require_group_read("GROUP")?;
+                }
+                b"CLAIM" if !options.remaining.is_empty() => {
+                    require_group_read("CLAIM")?;
+                    let idle_ms = parse_integer(options.take_operand()?)
+                        .map_err(|_| "min-idle-time is not an integer or out of range")?;
+                    let idle_ms =
+                        idle_ms.try_into().or(Err("min-idle-time must be a positive integer"));
+                    request.min_idle_ms = Some(idle_ms?);
                 }
                 b"NOACK" => {
                     require_group_read("NOACK")?;
@@ -152,6 +166,62 @@ impl<'a> ReadRequest<'a> {
         }
     }
 
+    /// The pending entries that `CLAIM` selects, in the order of their last delivery.
+    fn find_idle_entries<'s>(
+        &self,
+        stream: &'s Stream,
+        group: &ConsumerGroup,
+        now_ms: u64,
+    ) -> Vec<(StreamEntry<'s>, Delivery)> {
+        let Some(min_idle_ms) = self.min_idle_ms else { return Vec::new() };
+        let deliveries = group.pending_entries.iter().map(|(id, entry)| (*id, entry.delivery));
+        let is_idle =
+            |(_, delivery): &(_, Delivery)| now_ms.saturating_sub(delivery.time_ms) >= min_idle_ms;
+        let mut deliveries = Vec::from_iter(deliveries.filter(is_idle));
+        deliveries.sort_by_key(|(_, delivery)| delivery.time_ms);
+        let entries = deliveries
+            .into_iter()
+            .filter_map(|(id, delivery)| Some((stream.get_entry(id)?, delivery)));
+        entries.take(self.count).collect()
+    }
+
+    /// The time after which a pending entry, even one that is not delivered yet, can be idle enough.
+    fn find_claim_delay(&self, context: &mut Context) -> CommandResult<Option<u64>> {
+        let Some(((group, _), min_idle_ms)) = self.reader.zip(self.min_idle_ms) else {
+            return Ok(None);
+        };
+        let (now_ms, mut delay_ms) =
+            (context.get_activity_time_ms(), min_idle_ms.max(MIN_CLAIM_INTERVAL_MS));
+        for key in self.keys {
+            let (_, group) = GroupPath { key, group }.require_group(context.transaction, "")?;
+            let idle_times = group
+                .pending_entries
+                .values()
+                .map(|entry| now_ms.saturating_sub(entry.delivery.time_ms));
+            // One that is already idle enough has been deleted.
+            let delays = idle_times
+                .filter(|&idle_ms| idle_ms < min_idle_ms)
+                .map(|idle_ms| min_idle_ms - idle_ms);
+            delay_ms = delays.fold(delay_ms, u64::min);
+        }
+        Ok(Some(delay_ms))
+    }
+
+    /// With `CLAIM`, an entry also has its idle time and its number of earlier deliveries.
+    fn write_delivered_entry(
+        &self,
+        reply: &mut ReplyWriter,
+        entry: StreamEntry,
+        history: [u64; 2],
+    ) {
+        if self.min_idle_ms.is_none() {
+            return write_entry(reply, entry);
+        }
+        reply.write_array_header(4);
+        write_id_and_fields(reply, entry);
+        history.into_iter().for_each(|number| reply.write_integer(number as i64));
+    }
+
     fn read_new_entries(
         &self,
         context: &mut Context,
@@ -162,30 +232,37 @@ impl<'a> ReadRequest<'a> {
         let (stream, group) = path.require_group(context.transaction, "")?;
         let first_id = stream.get_first_id();
         let (mut position, mut deliveries) = (group.position, Vec::new());
-        write_array(
-            &mut context.reply,
-            self.iterate_entries(stream, position.last_delivered_id),
-            |reply, entry| {
-                let previous_id = std::mem::replace(&mut position.last_delivered_id, entry.id);
-                let is_contiguous =
-                    previous_id >= first_id && !stream.has_deletion_from(previous_id);
-                position.read_count = match position.read_count {
-                    Some(count) if is_contiguous => Some(count.wrapping_add(1)),
-                    _ => stream.estimate_read_count(entry.id),
-                };
-                deliveries.extend((!self.skips_acknowledgement).then_some((entry.id, delivery)));
-                write_entry(reply, entry);
-            },
-        );
-        let has_entries = position != group.position;
+        let reply_offset = context.reply.get_offset();
+        for (entry, Delivery { time_ms, count }) in
+            self.find_idle_entries(stream, group, delivery.time_ms)
+        {
+            deliveries.push((entry.id, Delivery { count: count.wrapping_add(1), ..delivery }));
+            let history = [delivery.time_ms.saturating_sub(time_ms), count];
+            self.write_delivered_entry(&mut context.reply, entry, history);
+        }
+        let mut entry_count = deliveries.len();
+        let new_entries = self.iterate_entries(stream, position.last_delivered_id);
+        for entry in new_entries.take(self.count - entry_count) {
+            let previous_id = std::mem::replace(&mut position.last_delivered_id, entry.id);
+            let is_contiguous = previous_id >= first_id && !stream.has_deletion_from(previous_id);
+            position.read_count = match position.read_count {
+                Some(count) if is_contiguous => Some(count.wrapping_add(1)),
+                _ => stream.estimate_read_count(entry.id),
+            };
+            deliveries.extend((!self.skips_acknowledgement).then_some((entry.id, delivery)));
+            self.write_delivered_entry(&mut context.reply, entry, [0, 0]);
+            entry_count += 1;
+        }
+        context.reply.insert_array_header(reply_offset, entry_count);
+        let (has_entries, has_new_entries) = (entry_count > 0, position != group.position);
         // A retry that finds nothing must not write, or blocked readers would wake each other forever.
         if has_entries || !context.is_retry {
             path.touch_consumer(context, consumer, !deliveries.is_empty())?;
         }
-        if has_entries {
+        if has_new_entries {
             path.set_position(context, position)?;
-            path.deliver_entries(context, consumer, &deliveries)?;
         }
+        path.deliver_entries(context, consumer, &deliveries)?;
         Ok(has_entries)
     }
 
@@ -251,7 +328,10 @@ pub(crate) fn execute_xread(
     });
 
     if stream_count == 0 && request.is_blocking {
-        context.request_block(request.keys, request.timeout_ms).rewritten_arguments =
+        let retry_delay_ms = request.find_claim_delay(context)?;
+        let block_request = context.request_block(request.keys, request.timeout_ms);
+        block_request.retry_delay_ms = retry_delay_ms;
+        block_request.rewritten_arguments =
             request.ids.iter().any(|&id| id == b"$" || id == b"+").then(|| {
                 let prefix = arguments[..arguments.len() - cursors.len()]
                     .iter()

@@ -1,4 +1,4 @@
-//! SCAN, which stays complete while slots move.
+//! SCAN and CLUSTERSCAN, which stay complete while slots move.
 //!
 //! A node lists the slots that it has owned at any time since the client's scan may have begun.
 //! It reads those that it no longer serves from storage. Their new owner may list them too.
@@ -9,10 +9,11 @@ use std::ops::ControlFlow;
 use tercet_commands::{CommandError, CommandResult, Refusal, ScanOptions};
 use tercet_data::{CURSOR_BITS, ValueType};
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
+use tercet_resp::{find_slot_tag, hash_slot};
 
 use super::key_matcher::KeyMatcher;
 use super::traversal::{SCAN_BATCH_SIZE, Traversal, Visit, make_read_error, prefetch_slots};
-use super::{KeyArray, find_pattern_slots};
+use super::{KeyArray, find_pattern_slots, parse_slot};
 use crate::clients::Origin;
 use crate::commands::ServerContext;
 use crate::execution::Execution;
@@ -84,6 +85,12 @@ impl Cursor {
     }
 }
 
+/// Returns the key hash in a cursor of CLUSTERSCAN.
+fn parse_key_hash(cursor: &[u8]) -> Option<u64> {
+    let (_, digits) = str::from_utf8(cursor).ok()?.strip_prefix("0-{")?.split_once("}-")?;
+    digits.parse().ok()
+}
+
 /// The progress of one call.
 struct ScanCall<'a> {
     options: ScanOptions<'a>,
@@ -96,7 +103,20 @@ struct ScanCall<'a> {
     matcher: KeyMatcher,
 }
 
-impl ScanCall<'_> {
+impl<'a> ScanCall<'a> {
+    fn new(options: ScanOptions<'a>, cursor: Cursor) -> Self {
+        let (keys, matcher) = Default::default();
+        Self {
+            options,
+            cursor,
+            remaining_count: options.count,
+            read_count: 0,
+            rewind_count: 0,
+            keys,
+            matcher,
+        }
+    }
+
     fn is_finished(&self) -> bool {
         self.remaining_count == 0 || self.read_count >= MAX_READ_COUNT
     }
@@ -192,16 +212,7 @@ impl ServerContext<'_> {
         let cursor = Cursor::decode(encoded_cursor, read_unix_minute());
         let options = ScanOptions::parse(options, None)?;
         let slots = options.pattern.map_or(SlotRange::ALL, find_pattern_slots);
-        let (remaining_count, keys) = (options.count, KeyArray::default());
-        let mut call = ScanCall {
-            options,
-            cursor,
-            remaining_count,
-            read_count: 0,
-            rewind_count: 0,
-            keys,
-            matcher: KeyMatcher::default(),
-        };
+        let mut call = ScanCall::new(options, cursor);
         let mut traversal = self.begin_traversal();
         let result = Box::pin(self.scan_slots(slots, &mut call, &mut traversal)).await;
         let mut is_complete = result == Ok(ControlFlow::Continue(()));
@@ -215,6 +226,54 @@ impl ServerContext<'_> {
         self.node.slot_history.record_cursor(call.cursor.encode(), call.rewind_count);
         self.reply.write_array_header(2);
         self.reply.write_bulk_integer(if is_complete { 0 } else { call.cursor.encode() });
+        self.write_key_array(call.keys).await;
+        Ok(())
+    }
+
+    /// A cursor has the form `0-{TAG}-KEY_HASH`, so a client that routes it like a key reaches the owner
+    /// of its slot. Any other node reads that slot from storage.
+    pub(in crate::commands) async fn execute_clusterscan(
+        &mut self,
+        cursor: &[u8],
+        options: &[&[u8]],
+    ) -> CommandResult {
+        let is_slot_option =
+            |pair: &&[&[u8]]| pair[0].eq_ignore_ascii_case(b"slot") && pair.len() == 2;
+        let (slot_options, options): (Vec<_>, Vec<_>) = options.chunks(2).partition(is_slot_option);
+        let options = options.concat();
+        let options = ScanOptions::parse(&options, None)?;
+        let mut slots = options.pattern.map_or(SlotRange::ALL, find_pattern_slots);
+        for pair in slot_options {
+            let slot = parse_slot(pair[1])?.ok_or("Invalid or out of range slot")?;
+            (slots.first, slots.last) = (slots.first.max(slot), slots.last.min(slot));
+        }
+        let (slot, key_hash) = match cursor {
+            b"0" => (0, 0),
+            _ => (hash_slot(cursor), parse_key_hash(cursor).ok_or("Invalid cursor")?),
+        };
+        let (slot, key_hash) = (slot, key_hash).max((slots.first, 0));
+        let mut call = ScanCall::new(options, Cursor { slot, key_hash, start_minute: 0 });
+        let (node, mut traversal) = (self.node, self.begin_traversal());
+        let is_served = node.slots.is_served(slot);
+        // The first call can reach any node, so it only names the slot unless it has reached the owner.
+        let is_in_run = |slot: &Slot| {
+            *slot <= slots.last
+                && node.slots.is_served(*slot) == is_served
+                && (is_served || cursor != b"0")
+        };
+        let end_slot = (slot..).find(|slot| !is_in_run(slot)).unwrap_or(slot);
+        let result =
+            Box::pin(self.scan_selected_slots(|first| first..end_slot, &mut call, &mut traversal))
+                .await;
+        if result == Ok(ControlFlow::Continue(())) && end_slot > slot {
+            (call.cursor.slot, call.cursor.key_hash) = (end_slot, 0);
+        }
+        self.finish_traversal(traversal, Access::Read, result.map(drop)).await?;
+        self.reply.write_array_header(2);
+        self.reply.write_bulk(match call.cursor {
+            Cursor { slot, .. } if slot > slots.last => "0".to_owned(),
+            Cursor { slot, key_hash, .. } => format!("0-{{{}}}-{key_hash}", find_slot_tag(slot)),
+        });
         self.write_key_array(call.keys).await;
         Ok(())
     }
@@ -258,6 +317,17 @@ impl ServerContext<'_> {
                     || takeovers.iter().any(|range| range.contains(slot))
             })
         };
+        self.scan_selected_slots(iter_slots_from, call, traversal).await
+    }
+
+    /// `iter_slots_from` returns the slots to list, from its argument on. Breaks if some remain.
+    async fn scan_selected_slots<I: Iterator<Item = Slot> + Clone>(
+        &mut self,
+        iter_slots_from: impl Fn(Slot) -> I,
+        call: &mut ScanCall<'_>,
+        traversal: &mut Traversal,
+    ) -> CommandResult<ControlFlow<()>> {
+        let node = self.node;
         for slot in prefetch_slots(node, iter_slots_from(call.cursor.slot)) {
             if self.try_skip_empty_slot(slot, traversal) {
                 continue;
