@@ -63,7 +63,7 @@ With transactions, WATCH, scripts, partial requests, paused and stopping nodes a
 
 | Version of the test | Removals that it detects |
 |---|---|
-| With the new requests and faults | 16 |
+| With the new requests and faults | 17 |
 | Also with random lease durations, writes that change nothing, idle clients, and a check that reads do not go back | 27 |
 | Also with 15 fixed sequences | 43 |
 
