@@ -52,3 +52,9 @@ One client of an overloaded run reordered 20 writes after a storage outage. That
 - **The late window** of an old connection. No event on it proves that the map is current, since ioredis and GLIDE fetch the map on other connections. Many reads of the slot would make it likely.
 - **`ECONNREFUSED` in the error's text** would make BullMQ retry, by its source, but also idle its worker for 15 s.
 - After a crash, go-redis's `Watch` kept dialling the failed node for over 6 s in the first runs on both builds.
+
+## A forwarded read of a key that is loading
+
+In 2 of 60 planned moves, on a machine with a load average of about 100, ioredis reordered a pipeline, and once 67 unawaited writes, without an error. Both times the new owner was slow to load its keys.
+Its session for a tunnel did not know that ioredis must wait for a load, and replied TRYAGAIN. ioredis 6 then sends each command of a pipeline to a random node. A tunnel now carries that behaviour.
+The timing fits that cause and a test reproduces it, but those two runs were not traced.

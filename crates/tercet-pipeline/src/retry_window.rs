@@ -200,10 +200,10 @@ impl RetryWindow {
 impl PipelineState {
     #[inline]
     pub fn get_failover_retry(&self, profile: &ClientProfile) -> FailoverRetry {
-        match self.forwarded_retry_window {
-            Duration::ZERO => profile.failover_retry,
+        match self.forwarded_behaviour {
+            None => profile.failover_retry,
             // The forwarding node has the client's connection, and applies the rest.
-            duration => FailoverRetry::from_duration(duration),
+            Some(behaviour) => FailoverRetry::from_duration(behaviour.retry_window),
         }
     }
 

@@ -1,7 +1,6 @@
 //! The state of one connection's requests, and what each request's admission and outcome change in it.
 
 use std::cell::Cell;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, Refusal, ServerCommand};
@@ -10,7 +9,7 @@ use tercet_log::{Slot, Time};
 use crate::order::{ExecutedWrites, Refusals};
 use crate::retry_window::{LATE_WRITE_HOLD_DURATION, RetryWindow};
 use crate::route::{HANDOFF_HOLD_DURATION, HandoffHolds, RouteState};
-use crate::{Callers, Host, Policy, RefusedRequest, SlotScope};
+use crate::{Callers, Host, OwnerBehaviour, Policy, RefusedRequest, SlotScope};
 
 /// How a request ended, as far as later requests depend on it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,8 +39,8 @@ pub struct PipelineState {
     pub(crate) executed_writes: ExecutedWrites,
     pub(crate) route: RouteState,
     pub(crate) retry_window: Cell<RetryWindow>,
-    /// Zero unless the requests come through a tunnel.
-    pub(crate) forwarded_retry_window: Duration,
+    /// Set if the requests come through a tunnel.
+    pub(crate) forwarded_behaviour: Option<OwnerBehaviour>,
     /// See [`RequestHistory`](crate::RequestHistory).
     pub(crate) follows_watch: bool,
     /// The time of the latest input.
@@ -62,7 +61,7 @@ impl PipelineState {
             executed_writes: ExecutedWrites::default(),
             route: RouteState::new(connection_time),
             retry_window: Cell::new(RetryWindow::new(connection_time)),
-            forwarded_retry_window: Duration::ZERO,
+            forwarded_behaviour: None,
             follows_watch: false,
             arrival: connection_time,
             handoff_holds: HandoffHolds::default(),
@@ -308,7 +307,7 @@ impl PipelineState {
 
     /// Call if a write is refused while a key loads. Scattered retries would lose their order.
     fn record_unloaded_write(&self, host: &impl Host, slot: Slot) {
-        if host.get_profile().scatters_retries {
+        if self.get_owner_behaviour(host.get_profile()).scatters_retries {
             host.record_outage(slot);
         }
     }

@@ -206,7 +206,7 @@ impl PipelineState {
         takeover_time: Option<Time>,
         now: Time,
     ) -> bool {
-        profile.repeats_whole_pipelines()
+        self.get_owner_behaviour(profile).awaits_loads
             && !self.refusals.has_timed_out
             && now < start_time + LOAD_TIMEOUT
             && takeover_time.is_none_or(|time| now > time + LOAD_TIMEOUT)

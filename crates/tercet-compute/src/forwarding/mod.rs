@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use tercet_cluster::ComputeNode;
 use tercet_log::Incarnation;
 use tercet_net::{Connection, Network, Service};
-use tercet_pipeline::MAX_HOP_COUNT;
+use tercet_pipeline::{MAX_HOP_COUNT, OwnerBehaviour};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
@@ -56,9 +56,21 @@ pub(crate) struct Request {
     pub retry_window_ms: u32,
     /// Needs [`TYPED_OUTCOME_VERSION`].
     pub has_typed_outcomes: bool,
+    /// See [`OwnerBehaviour`].
+    pub awaits_loads: bool,
+    pub scatters_retries: bool,
 }
 
 impl Request {
+    pub fn get_behaviour(&self) -> OwnerBehaviour {
+        let retry_window = Duration::from_millis(self.retry_window_ms.into());
+        OwnerBehaviour {
+            retry_window,
+            awaits_loads: self.awaits_loads,
+            scatters_retries: self.scatters_retries,
+        }
+    }
+
     pub fn get_outcome_format(&self) -> OutcomeFormat {
         if self.has_typed_outcomes { OutcomeFormat::Typed } else { OutcomeFormat::Text }
     }

@@ -201,6 +201,8 @@ mod tests {
                 user_creation_id,
                 retry_window_ms: 0,
                 has_typed_outcomes: true,
+                awaits_loads: false,
+                scatters_retries: false,
             };
             sender.send(&request).await.unwrap();
             for stall in [20 * PARK_TIMEOUT, PARK_TIMEOUT] {

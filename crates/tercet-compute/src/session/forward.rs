@@ -1,7 +1,6 @@
 //! Collects the requests that go through a [tunnel](crate::forwarding), and finds their owners.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use ahash::HashMap;
 use tercet_commands::{
@@ -289,8 +288,7 @@ impl Session {
         state.set_user(user.unwrap_or_else(|| User::new(&request.user_name).into()), true);
         state.set_protocol(if request.is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 });
         state.client.outcome_format.store(Some(request.get_outcome_format()));
-        let retry_window = Duration::from_millis(request.retry_window_ms.into());
-        state.pipeline.serve_tunnel(request.hop_count, retry_window);
+        state.pipeline.serve_tunnel(request.hop_count, request.get_behaviour());
         self.parser.set_limits(super::get_request_limits(state));
     }
 

@@ -200,6 +200,7 @@ impl SessionState {
         if self.poll_hangup() {
             return Ok(None);
         }
+        let behaviour = self.pipeline.get_owner_behaviour(self.client.get_profile());
         let request = Request {
             client_address: self.client.endpoints.remote,
             user_name: self.user.name.clone(),
@@ -207,7 +208,9 @@ impl SessionState {
             is_resp3: self.protocol == Protocol::Resp3,
             hop_count: self.pipeline.get_hop_count() + 1,
             commands: commands.into(),
-            retry_window_ms: self.get_failover_retry().duration.as_millis() as u32,
+            retry_window_ms: behaviour.retry_window.as_millis() as u32,
+            awaits_loads: behaviour.awaits_loads,
+            scatters_retries: behaviour.scatters_retries,
             has_typed_outcomes: format == OutcomeFormat::Typed,
         };
         let connection = &mut tunnel.connection;

@@ -18,7 +18,7 @@ pub(crate) use self::handoff_hold::{HANDOFF_HOLD_DURATION, HandoffHolds};
 use self::move_reports::SentReports;
 pub use self::move_reports::{MIN_REPORT_INTERVAL, ReportedSlots};
 pub use self::policy::Policy;
-use crate::{Host, PipelineState, SlotScope};
+use crate::{ClientProfile, Host, PipelineState, SlotScope};
 
 /// A slot can move again while its commands are in a tunnel.
 pub const MAX_HOP_COUNT: u8 = 3;
@@ -47,6 +47,15 @@ pub enum Forwarding {
     Redirect,
     /// Send a MOVED that names this node, unless the request may be the retry after one.
     RedirectToSelf,
+}
+
+/// The part of a [`ClientProfile`] that a slot's owner applies, and that a tunnel therefore carries.
+#[derive(Clone, Copy, Debug)]
+pub struct OwnerBehaviour {
+    pub retry_window: Duration,
+    /// A request waits for a slow load of its key, instead of getting TRYAGAIN.
+    pub awaits_loads: bool,
+    pub scatters_retries: bool,
 }
 
 pub(crate) struct RouteState {
@@ -149,10 +158,17 @@ impl PipelineState {
         self.route.hop_count
     }
 
-    /// Call if another node has forwarded the requests. `retry_window` is the duration of their library's
-    /// [`FailoverRetry`](crate::FailoverRetry).
-    pub fn serve_tunnel(&mut self, hop_count: u8, retry_window: Duration) {
-        (self.route.hop_count, self.forwarded_retry_window) = (hop_count, retry_window);
+    /// Call if another node has forwarded the requests.
+    pub fn serve_tunnel(&mut self, hop_count: u8, behaviour: OwnerBehaviour) {
+        (self.route.hop_count, self.forwarded_behaviour) = (hop_count, Some(behaviour));
+    }
+
+    pub fn get_owner_behaviour(&self, profile: &ClientProfile) -> OwnerBehaviour {
+        self.forwarded_behaviour.unwrap_or(OwnerBehaviour {
+            retry_window: profile.failover_retry.duration,
+            awaits_loads: profile.repeats_whole_pipelines(),
+            scatters_retries: profile.scatters_retries,
+        })
     }
 
     /// Whether the command has one reply, and neither needs nor changes the connection's state.

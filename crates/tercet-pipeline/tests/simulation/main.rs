@@ -64,9 +64,8 @@ fn list_scenarios(library: Library) -> Vec<Scenario> {
         RetryRule::EachOnRandomNode if library.label == GLIDE.label => {
             fault_lists.push(&[Takeover, StorageOutage, LongScript])
         }
-        RetryRule::EachOnRandomNode => {
-            fault_lists.push(&[Takeover, StorageOutage, LongScript, Eviction])
-        }
+        RetryRule::EachOnRandomNode => fault_lists
+            .extend([&[Takeover, StorageOutage, LongScript, Eviction][..], &[Handoff, Eviction]]),
         _ => fault_lists.push(&SLOT_FAULTS),
     }
     let mut scenarios =

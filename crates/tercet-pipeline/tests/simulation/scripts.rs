@@ -187,6 +187,20 @@ fn forwarding_does_not_bypass_a_retry_window() {
     run.send(&[(Write, 1), (Write, 3)]).advance(300).assert_codes("OK UNKNOWNOUTCOME");
 }
 
+/// After TRYAGAIN, ioredis would scatter the writes.
+#[test]
+fn forwarded_request_awaits_a_load_or_opens_a_retry_window() {
+    let cases = [(false, "OK OK OK OK OK"), (true, "TRYAGAIN TRYAGAIN OK UNKNOWNOUTCOME OK")];
+    for (has_recent_takeover, expected) in cases {
+        let mut run = Run::new(IOREDIS_COMMANDS);
+        run.cluster.has_recent_takeover = has_recent_takeover;
+        run.start_fault(Eviction, 1, 400)
+            .send(&[(LargeRead, 1), (Write, 1), (Read, 3)])
+            .advance(500);
+        run.send(&[(Write, 1), (Read, 3)]).advance(100).assert_codes(expected);
+    }
+}
+
 #[test]
 fn request_whose_slot_leaves_while_it_waits_is_forwarded() {
     let mut run = Run::new(LETTUCE_6);

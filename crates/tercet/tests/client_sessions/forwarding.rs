@@ -151,6 +151,23 @@ fn crash_of_an_owner_fails_only_the_forwarded_commands_for_its_slots() {
     client.assert_received("2");
 }
 
+/// After TRYAGAIN, ioredis would send the read and the writes behind it to random nodes.
+#[test]
+fn forwarded_read_of_ioredis_awaits_a_slow_load() {
+    let cluster = Cluster::builder().env("TERCET_MAX_TOTAL_LOAD_RATE", "1MB").start();
+    let fill = "for n = 1, 4000 do redis.call('ZADD', KEYS[1], n, string.rep('x', 1000) .. n) end";
+    cluster.connect().call_until_success(["EVAL", fill, "1", "{b}board"]);
+    let mut owner = Client::connect_to_owner(&cluster, "b");
+    owner.assert_replies("CONFIG SET maxmemory 1", "+OK");
+    wait_until("the key is evicted", DEFAULT_TIMEOUT, || {
+        owner.read_info_counter("used_memory_dataset") < 1_000_000
+    });
+    owner.assert_replies("CONFIG SET maxmemory 0", "+OK");
+    owner.wait_for_reply("SET b 0", "+OK");
+    let mut client = connect_as(&cluster, "ioredis", "6.2.0");
+    client.assert_replies("ZCOUNT {b}board 1 5\nINCR b\nGET a", "5 | 1 | null");
+}
+
 #[test]
 fn slow_owner_is_awaited_and_a_silent_one_is_not_even_without_controllers() {
     let cluster = Cluster::start();

@@ -61,8 +61,8 @@ impl Session {
         cluster.record_forwarding(node);
         let profile = *ClientIdentity::default().find_profile();
         let mut owner = Box::new(Self::new(Scenario { profile, ..self.scenario }, owner, now));
-        let retry_window = self.pipeline.get_failover_retry(host.get_profile()).duration;
-        owner.pipeline.serve_tunnel(self.pipeline.get_hop_count() + 1, retry_window);
+        let behaviour = self.pipeline.get_owner_behaviour(host.get_profile());
+        owner.pipeline.serve_tunnel(self.pipeline.get_hop_count() + 1, behaviour);
         self.operation = Some(Operation::Forward(Tunnel {
             owner,
             unsent_requests: requests.iter().copied().map(Input::Request).collect(),
