@@ -33,6 +33,9 @@ const SILENCE_THRESHOLD: Duration = Duration::from_millis(50);
 const LATENCY_HALF_LIFE: Duration = Duration::from_millis(100);
 /// Traffic between zones is billed, so another zone must be faster by this much.
 const OTHER_ZONE_PENALTY: Duration = Duration::from_micros(300);
+/// This much of the local replica's usual latency is ignored. An unused replica seems to have an
+/// instant disk, and would otherwise draw the fetches from any real one.
+const LOCAL_LATENCY_TOLERANCE: Duration = Duration::from_millis(2);
 /// If the other replica lacks the key, a confirmation is not awaited from one that is this late.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 const WINDOW_SHRINK_FACTOR: f32 = 0.7;
@@ -135,6 +138,15 @@ impl Link {
     fn estimate_latency(&self, now: Time) -> Duration {
         self.get_recent_latency(now).max(self.get_oldest_age(now)).max(self.distance.round_trip)
             + OTHER_ZONE_PENALTY * u32::from(self.distance.is_in_other_zone)
+    }
+
+    /// The replica with the least cost gets a fetch.
+    fn estimate_cost(&self, now: Time) -> Duration {
+        let tolerance = match self.distance.is_in_other_zone {
+            true => Duration::ZERO,
+            false => self.get_recent_latency(now).min(LOCAL_LATENCY_TOLERANCE),
+        };
+        self.estimate_latency(now) - tolerance
     }
 }
 
@@ -464,9 +476,9 @@ impl<T> Fetcher<T> {
         let rate_replica = |index: usize| {
             let link = self.links.get(&fetch.replicas[index])?;
             (fetch.attempts[index] == Attempt::NotSent && link.is_usable(now, fetch.class, max_age))
-                .then(|| (link.estimate_latency(now), index))
+                .then(|| (link.estimate_cost(now), link.estimate_latency(now), index))
         };
-        let (latency, index) = (0..REPLICA_COUNT).filter_map(rate_replica).min()?;
+        let (_, latency, index) = (0..REPLICA_COUNT).filter_map(rate_replica).min()?;
         fetch.attempts[index] = Attempt::Pending;
         self.last_id += 1;
         let (request_id, storage_node) = (self.last_id, fetch.replicas[index]);
@@ -594,6 +606,12 @@ mod tests {
     fn healthy_fetches_stay_in_their_zone_and_are_not_hedged() {
         let record = run_fetches(Duration::from_secs(1), |_, _| Behavior::Answer(STEP));
         assert_eq!(record.request_counts, [10_000, 0, 0]);
+    }
+
+    #[test]
+    fn fetches_stay_in_their_zone_if_all_disks_take_as_long() {
+        let record = run_fetches(Duration::from_secs(1), |_, _| Behavior::Answer(STEP * 15));
+        assert!(record.request_counts[0] > 9500, "{:?}", record.request_counts);
     }
 
     #[test]
