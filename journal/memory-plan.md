@@ -37,7 +37,31 @@ The division already let eviction make room for keys that are loading, and the s
 
 The last two were not measured separately.
 
+## Results are reserved before they are built
+
+An independent test (model-run) ran ten workloads against `--total-memory 1GiB`. Besides the listed gaps it found two more: a transaction or script that grows its slot in small steps,
+since a locked slot's growth is not counted, and tracked keys with long names, which took 1,968 MiB.
+
+| Command, on a key of | Peak growth, MB |
+|---|---|
+| COPY: a list of 14 MB; a sorted set of 30; a hash of 58; a string of 60 | 34; 114; 238; 179 |
+| RENAME of that hash; DUMP of it | 182; 181 |
+| SORT of 4M elements in 14 MB; with STORE; 60,000 in 59 MB with STORE | 110; 140; 290 |
+| ZUNION of 2M members in 61 MB; ZUNIONSTORE | 156; 237 |
+| RESTORE of 4M elements in 8 MB; of a string of 60 MB | 268; 302 |
+
+So a stored result is charged five times its sources, a returned one twice, and each element 40 bytes. That overestimates by up to a factor of two or three. RESTORE and the patterns of SORT cannot be
+estimated. They get an allowance, stop before their first write if it is too small, and start over with twice as much.
+
+The reservation comes out of the tables' peak, so eviction makes room for it, and only as far as `--total-memory` requires. The command waits with its slot locked, which also keeps
+its sources resident. An earlier attempt had failed for lack of that eviction ([sort-limit-memory.md](fixes/sort-limit-memory.md)).
+
+A large key cannot be reserved by its size in storage: building it took between one and three times its final size. A factor of three would refuse keys that fit. The load therefore
+checks the resident size before each chunk, and gives up at 90% of the memory.
+
+With these changes, the workloads other than tracking peaked at 235 to 717 MiB, and streams with millions of pending entries at 922.
+
 ## Open
 
 Socket buffers count only in cgroup v2, whose memory controller the test machine lacks. `TCP_NOTSENT_LOWAT` would bound the unsent bytes of each
-connection; it was not tried. Commands that copy a key are not bounded, because the cost estimate measures time, and would refuse commands that need no memory.
+connection; it was not tried. Commands on JSON documents reserve nothing beforehand.

@@ -65,6 +65,9 @@ pub struct Context<'a, 't> {
     pub missed_keys: Vec<Vec<u8>>,
     /// Set if the command failed with [`CommandError::Internal`].
     pub internal_error: Option<CommandError>,
+    /// The memory that the command may take beyond [`CommandSpec::estimate_working_bytes`].
+    pub spare_bytes: usize,
+    pub(crate) needs_memory: bool,
     pub(crate) block_request: Option<Box<BlockRequest>>,
 }
 
@@ -82,6 +85,8 @@ pub enum Outcome {
     /// A key was not resident, and no reply was written. Keys before it may have been changed, so
     /// satisfy [`CommandSpec::visit_requirements`] before executing a write of several keys.
     NotResident,
+    /// [`Context::spare_bytes`] is too small. Nothing was changed, and no reply was written.
+    NeedsMemory,
     /// The command was executed, but its reply exceeded the writer's limit and was discarded.
     ReplyTooLarge { length: usize },
 }
@@ -117,6 +122,8 @@ impl<'a, 't> Context<'a, 't> {
             key_frequencies: None,
             missed_keys: Vec::new(),
             internal_error: None,
+            spare_bytes: usize::MAX,
+            needs_memory: false,
             block_request: None,
         }
     }
@@ -201,6 +208,7 @@ impl CommandSpec {
         }
         match context.block_request.take() {
             Some(request) => Outcome::WouldBlock(request),
+            None if std::mem::take(&mut context.needs_memory) => Outcome::NeedsMemory,
             None => finish_reply(result, &mut context.reply, reply_offset),
         }
     }

@@ -31,6 +31,7 @@ mod residency;
 mod spec;
 mod syntax;
 mod table;
+mod working_memory;
 
 pub use context::{
     BlockRequest, Context, JSON_CLUSTER_VERSION, KeyFrequencies, Outcome, check_cluster_version,

@@ -40,6 +40,14 @@ pub struct ComputeConfig {
     #[arg(skip)]
     pub max_operation_bytes: usize,
 
+    /// The limit on the keys that clients track, which follows from `total_memory`.
+    #[arg(skip)]
+    pub max_tracking_bytes: usize,
+
+    /// The part of `total_memory` for the tables, loading keys and the results of commands.
+    #[arg(skip)]
+    pub table_capacity_bytes: u64,
+
     /// Maximum number of client connections
     #[arg(long, value_name = "COUNT", default_value_t = 65_000)]
     pub max_clients: usize,

@@ -22,6 +22,7 @@ use crate::replica_endpoint::advertise_port;
 use crate::replication::{read_clocks, read_time};
 use crate::server::{ClientListener, accept_peers};
 use crate::statistics::Total;
+use crate::tracking::TrackingLimits;
 use crate::worker::Worker;
 
 const LEASE_CHECK_INTERVAL: Duration = LEASE_DURATION.saturating_mul(2);
@@ -106,9 +107,9 @@ async fn trim_slots(node: &'static Node) {
     loop {
         sleep(Duration::from_secs(1)).await;
         node.slots.free_undo_records();
-        let max_key_count = node.metadata.get_current().settings.tracking_max_key_count;
-        while (1..node.slots.tracking.get_key_count()).contains(&max_key_count) {
-            node.slots.trim_tracked_keys(max_key_count);
+        let limits = TrackingLimits::new(&node.config, &node.metadata.get_current().settings);
+        while node.slots.tracking.needs_trimming(limits) {
+            node.slots.trim_tracked_keys(limits);
             sleep(Duration::from_millis(1)).await;
         }
     }

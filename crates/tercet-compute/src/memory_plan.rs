@@ -25,6 +25,8 @@ const MAX_OPERATION_BYTES: u64 = 2 << 30;
 /// One connection and one script may exceed their budgets. Each can hold its data as input, as
 /// effects and as a record.
 const OPERATION_COPY_COUNT: u64 = 6;
+/// The keys that clients track get this fraction of an operation's share.
+const TRACKING_DIVISOR: u64 = 4;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct MemoryPlan {
@@ -64,10 +66,19 @@ impl MemoryPlan {
         plan
     }
 
+    /// What the other parts leave. A given `--max-memory` keeps its peak at their expense.
+    fn get_table_capacity(&self, total_bytes: u64) -> u64 {
+        let other_bytes = Self { table_bytes: 0, ..*self }.get_peak_bytes();
+        let table_peak_bytes = self.get_peak_bytes() - other_bytes;
+        let usable_bytes = total_bytes - FIXED_BYTES.min(total_bytes / 2);
+        total_bytes.saturating_sub(other_bytes).max(table_peak_bytes.min(usable_bytes))
+    }
+
     fn get_peak_bytes(&self) -> u64 {
         let scale = |bytes: u64, percent| (bytes / 100).saturating_mul(percent);
         (FIXED_BYTES + self.connection_count * CONNECTION_BYTES)
             .saturating_add(self.operation_bytes * OPERATION_COPY_COUNT)
+            .saturating_add(self.operation_bytes / TRACKING_DIVISOR)
             .saturating_add(scale(self.table_bytes, TABLE_PEAK_PERCENT))
             .saturating_add(scale(self.client_bytes, CLIENT_PEAK_PERCENT))
     }
@@ -104,6 +115,8 @@ pub(crate) fn apply_memory_plan(config: &mut ComputeConfig) -> anyhow::Result<()
     config.max_client_memory = Some(ByteSize(plan.client_bytes));
     config.max_clients = plan.connection_count as usize;
     config.max_request_buffer = config.max_request_buffer.min(ByteSize(plan.operation_bytes));
+    config.table_capacity_bytes = plan.get_table_capacity(total_bytes);
+    config.max_tracking_bytes = (plan.operation_bytes / TRACKING_DIVISOR) as usize;
     config.max_operation_bytes = plan.operation_bytes as usize;
     Ok(())
 }

@@ -17,9 +17,27 @@ use tercet_log::Slot;
 use tercet_resp::hash_slot;
 
 use crate::clients::{Client, ClientId};
+use crate::config::ComputeConfig;
+use crate::settings::Settings;
 
 /// At the node's limit, a slot with fewer keys still grows, and the maintenance thread makes room.
 const MIN_KEYS_PER_SLOT: usize = 16;
+/// The memory of a tracked key's entry, without its name.
+const KEY_OVERHEAD_BYTES: usize = 80;
+
+/// What a node tracks at most.
+#[derive(Clone, Copy)]
+pub(crate) struct TrackingLimits {
+    /// 0 for no limit.
+    key_count: usize,
+    byte_count: usize,
+}
+
+impl TrackingLimits {
+    pub fn new(config: &ComputeConfig, settings: &Settings) -> Self {
+        Self { key_count: settings.tracking_max_key_count, byte_count: config.max_tracking_bytes }
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum TrackingMode {
@@ -134,6 +152,8 @@ pub(crate) struct Tracking {
     broadcast_trackers: RwLock<BTreeMap<ClientId, Arc<Tracker>>>,
     has_broadcast_trackers: AtomicBool,
     key_count: CachePadded<AtomicUsize>,
+    /// The lengths of the keys.
+    name_bytes: CachePadded<AtomicUsize>,
     /// Pairs of a key and a client.
     item_count: CachePadded<AtomicUsize>,
 }
@@ -184,6 +204,16 @@ impl Tracking {
     }
 
     #[inline]
+    fn get_used_bytes(&self) -> usize {
+        self.name_bytes.load(Relaxed) + self.get_key_count() * KEY_OVERHEAD_BYTES
+    }
+
+    /// Whether keys must be invalidated, so that every slot has room for new ones.
+    pub fn needs_trimming(&self, limits: TrackingLimits) -> bool {
+        (1..self.get_key_count()).contains(&limits.key_count)
+            || self.get_used_bytes() > limits.byte_count / 10 * 9
+    }
+
     pub fn has_broadcast_trackers(&self) -> bool {
         self.has_broadcast_trackers.load(Relaxed)
     }
@@ -227,8 +257,21 @@ impl TrackedKeys {
         self.0.is_empty()
     }
 
-    /// Past `max_key_count` keys on the node (0 for no limit), a random key is invalidated.
+    /// Past the node's `limits`, random keys are invalidated, possibly `key` itself.
     pub fn add_key(
+        &mut self,
+        key: &[u8],
+        tracker: &Arc<Tracker>,
+        tracking: &Tracking,
+        limits: TrackingLimits,
+    ) {
+        self.insert_key(key, tracker, tracking, limits.key_count);
+        while tracking.get_used_bytes() > limits.byte_count && !self.is_empty() {
+            self.invalidate_random_key(tracking);
+        }
+    }
+
+    fn insert_key(
         &mut self,
         key: &[u8],
         tracker: &Arc<Tracker>,
@@ -236,6 +279,7 @@ impl TrackedKeys {
         max_key_count: usize,
     ) {
         let index = self.0.get_index_of(key).unwrap_or_else(|| {
+            tracking.name_bytes.fetch_add(key.len(), Relaxed);
             let key_count = tracking.key_count.fetch_add(1, Relaxed);
             if (1..=key_count).contains(&max_key_count) && self.0.len() >= MIN_KEYS_PER_SLOT {
                 self.invalidate_random_key(tracking);
@@ -273,18 +317,20 @@ impl TrackedKeys {
     /// Forgets every key without sending messages.
     pub fn clear(&mut self, tracking: &Tracking) {
         tracking.item_count.fetch_sub(self.0.values().map(TrackerSet::len).sum(), Relaxed);
+        tracking.name_bytes.fetch_sub(self.0.keys().map(|key| key.len()).sum(), Relaxed);
         tracking.key_count.fetch_sub(std::mem::take(&mut self.0).len(), Relaxed);
     }
 
     fn invalidate_index(&mut self, index: usize, writer: Option<ClientId>, tracking: &Tracking) {
         let (key, trackers) = self.0.swap_remove_index(index).expect("the index is in bounds");
         tracking.key_count.fetch_sub(1, Relaxed);
+        tracking.name_bytes.fetch_sub(key.len(), Relaxed);
         tracking.item_count.fetch_sub(trackers.len(), Relaxed);
         for tracker in trackers.iter().filter_map(Weak::upgrade) {
             tracker.send_invalidation(Some(&[&key]), writer);
             // Without a message, the client caches what it has read after its own write.
             if tracker.skips_writer(writer) && tracker.has_read_after_write.load(Relaxed) {
-                self.add_key(&key, &tracker, tracking, 0);
+                self.insert_key(&key, &tracker, tracking, 0);
             }
         }
     }

@@ -18,13 +18,27 @@ const MAX_RESERVED_BYTES: u64 = 64 << 10;
 
 /// Decodes the payload of RESTORE, after verifying its version and checksum.
 pub fn decode_payload(payload: &[u8]) -> Result<RdbValue<'static>> {
-    decode_payload_within(payload, u64::MAX)
+    decode_payload_within(payload, PayloadLimits::NONE)
 }
 
-/// Like [`decode_payload`], unless compressed strings and streams' shared field names expand to more
-/// than `max_expanded_bytes`.
-pub fn decode_payload_within(payload: &[u8], max_expanded_bytes: u64) -> Result<RdbValue<'static>> {
-    Decoder { expansion_budget: max_expanded_bytes, ..verify_payload(payload)? }.read_typed_value()
+/// How much larger than its payload a value may be.
+#[derive(Clone, Copy, Debug)]
+pub struct PayloadLimits {
+    /// For compressed strings and streams' shared field names. Beyond it the error is `TooLarge`.
+    pub expanded_bytes: u64,
+    /// For those, and the overhead of each element. Beyond it the error is `OutOfMemory`.
+    pub memory_bytes: u64,
+}
+
+impl PayloadLimits {
+    pub const NONE: Self = Self { expanded_bytes: u64::MAX, memory_bytes: u64::MAX };
+}
+
+/// What a decoded element counts in [`PayloadLimits::memory_bytes`].
+const ELEMENT_BYTES: u64 = 16;
+
+pub fn decode_payload_within(payload: &[u8], limits: PayloadLimits) -> Result<RdbValue<'static>> {
+    Decoder { budget: limits, ..verify_payload(payload)? }.read_typed_value()
 }
 
 /// Decodes a type byte and the value that follows it.
@@ -56,18 +70,41 @@ fn verify_payload(payload: &[u8]) -> Result<Decoder<&[u8]>> {
 
 pub(crate) struct Decoder<R> {
     pub(crate) input: R,
-    expansion_budget: u64,
+    budget: PayloadLimits,
 }
 
 impl<R: Read> Decoder<R> {
     pub(crate) fn new(input: R) -> Self {
-        Self { input, expansion_budget: u64::MAX }
+        Self { input, budget: PayloadLimits::NONE }
     }
 
     pub(crate) fn charge_expansion(&mut self, bytes: u64) -> Result<()> {
-        self.expansion_budget =
-            self.expansion_budget.checked_sub(bytes).ok_or(RdbError::TooLarge)?;
+        let budget = &mut self.budget.expanded_bytes;
+        *budget = budget.checked_sub(bytes).ok_or(RdbError::TooLarge)?;
+        self.charge_memory(bytes)
+    }
+
+    fn charge_memory(&mut self, bytes: u64) -> Result<()> {
+        let budget = &mut self.budget.memory_bytes;
+        *budget = budget.checked_sub(bytes).ok_or(RdbError::OutOfMemory)?;
         Ok(())
+    }
+
+    /// Fails unless there is memory for the most elements that `packed` can have.
+    pub(crate) fn check_packed_length(&self, packed: &[u8]) -> Result<()> {
+        let max_bytes = packed.len() as u64 / 2 * ELEMENT_BYTES;
+        (max_bytes <= self.budget.memory_bytes).then_some(()).ok_or(RdbError::OutOfMemory)
+    }
+
+    /// Reads a string in which `decode` finds elements.
+    pub(crate) fn read_packed(
+        &mut self,
+        decode: fn(&[u8]) -> Result<Vec<Bytes<'static>>>,
+    ) -> Result<Vec<Bytes<'static>>> {
+        let packed = self.read_string()?;
+        self.check_packed_length(&packed)?;
+        let elements = decode(&packed)?;
+        self.charge_memory(elements.len() as u64 * ELEMENT_BYTES).map(|()| elements)
     }
 
     fn read_typed_value(&mut self) -> Result<RdbValue<'static>> {
@@ -125,6 +162,7 @@ impl<R: Read> Decoder<R> {
     }
 
     pub(crate) fn read_string(&mut self) -> Result<Bytes<'static>> {
+        self.charge_memory(ELEMENT_BYTES)?;
         match self.read_array()? {
             [encoding @ 0xc0..=0xc2] => {
                 Ok(format_integer(decode_signed(&self.read_bytes(1 << (encoding & 3))?)))
@@ -206,20 +244,20 @@ impl<R: Read> Decoder<R> {
     fn read_elements(&mut self, type_byte: u8) -> Result<Vec<Bytes<'static>>> {
         let nodes = match type_byte {
             LIST | SET => return self.read_sequence(Self::read_string),
-            SET_INTSET => return decode_intset(&self.read_string()?),
-            HASH_ZIPMAP => return decode_zipmap(&self.read_string()?),
+            SET_INTSET => return self.read_packed(decode_intset),
+            HASH_ZIPMAP => return self.read_packed(decode_zipmap),
             LIST_ZIPLIST | SORTED_SET_ZIPLIST | HASH_ZIPLIST => {
-                return decode_ziplist(&self.read_string()?);
+                return self.read_packed(decode_ziplist);
             }
             LIST_OF_ZIPLISTS => {
-                self.read_sequence(|decoder| decode_ziplist(&decoder.read_string()?))?
+                self.read_sequence(|decoder| decoder.read_packed(decode_ziplist))?
             }
             LIST_OF_LISTPACKS => self.read_sequence(|decoder| match decoder.read_length()? {
                 1 => Ok(vec![decoder.read_string()?]),
-                2 => decode_listpack(&decoder.read_string()?),
+                2 => decoder.read_packed(decode_listpack),
                 _ => Err(RdbError::Invalid("list node type")),
             })?,
-            _ => return decode_listpack(&self.read_string()?),
+            _ => return self.read_packed(decode_listpack),
         };
         Ok(nodes.into_iter().flatten().collect())
     }
@@ -232,6 +270,7 @@ impl<R: Read> Decoder<R> {
             length <= MAX_STRING_BYTES && offsets.max().is_none_or(|offset| offset / 8 < length)
         };
         let offsets = offsets.filter(fits).ok_or(RdbError::Invalid("bitmap"))?;
+        self.charge_expansion(length)?;
         let mut bytes = vec![0; length as usize];
         offsets.iter().for_each(|offset| bytes[(offset / 8) as usize] |= 0x80 >> (offset % 8));
         Ok(Bytes::Owned(bytes))

@@ -20,7 +20,9 @@ mod template;
 mod value;
 
 pub use bytes::Bytes;
-pub use decoder::{decode_library_payload, decode_payload, decode_payload_within, decode_value};
+pub use decoder::{
+    PayloadLimits, decode_library_payload, decode_payload, decode_payload_within, decode_value,
+};
 pub use encoder::{Dialect, ValueFormat, encode_library_payload, finish_payload};
 pub use file::{FileEntry, FileReader, KeyHeader};
 pub use file_writer::{EncodedEntries, FileWriter};
@@ -47,6 +49,8 @@ pub enum RdbError {
     UnfinishedSlotMigration,
     #[error("RDB data expands beyond its limit")]
     TooLarge,
+    #[error("RDB data needs more memory than its limit")]
+    OutOfMemory,
     /// The whole value has been read. Redis refuses it in a payload, and skips its key in a file.
     #[error("RDB data has a collection without elements")]
     EmptyCollection,

@@ -45,6 +45,7 @@ fn append_node(
     base_id: StreamId,
 ) -> Result<()> {
     let listpack = &decoder.read_string()?;
+    decoder.check_packed_length(listpack)?;
     let elements = decode_listpack(listpack)?;
     let mut cursor = NodeCursor(&elements);
     cursor.take_elements(2)?;

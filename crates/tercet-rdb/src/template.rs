@@ -34,7 +34,7 @@ impl<R: Read> Decoder<R> {
     /// Reads a hash that includes its template, as in a payload.
     pub(crate) fn read_hash_with_template(&mut self, type_byte: u8) -> Result<RdbValue<'static>> {
         let names = match self.read_length()? {
-            0 => decode_listpack(&self.read_string()?)?,
+            0 => self.read_packed(decode_listpack)?,
             1 => self.read_sequence(Self::read_string)?,
             _ => return Err(INVALID_TEMPLATE),
         };
@@ -42,7 +42,7 @@ impl<R: Read> Decoder<R> {
             return combine_fields(&names, self.read_strings(names.len())?.into_iter());
         }
         // The first element is the ID that the template had in its server.
-        combine_fields(&names, decode_listpack(&self.read_string()?)?.into_iter().skip(1))
+        combine_fields(&names, self.read_packed(decode_listpack)?.into_iter().skip(1))
     }
 
     pub(crate) fn read_hash_by_template_id(

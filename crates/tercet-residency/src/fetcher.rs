@@ -55,6 +55,8 @@ pub enum FetchError {
     Overloaded,
     /// The slot has a later epoch.
     Fenced,
+    /// The key is needed whole, and does not fit in the node's memory.
+    OutOfMemory,
 }
 
 /// Makes a fetch compare an unconfirmed answer with a second one. Replicas answer at one LSN.

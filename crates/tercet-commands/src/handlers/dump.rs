@@ -1,12 +1,13 @@
 //! DUMP and RESTORE.
 
 use tercet_data::ExpiryUpdate;
-use tercet_rdb::{RdbError, RdbValue, decode_payload_within};
+use tercet_rdb::{PayloadLimits, RdbError, RdbValue, decode_payload_within};
 
 use super::expiry::TimeFormat;
 use super::key::delete_key;
 use crate::arguments::{Options, parse_integer};
 use crate::context::check_cluster_version;
+use crate::working_memory::STORED_COPY_COUNT;
 use crate::{CommandError, CommandResult, Context, EventClasses, JSON_CLUSTER_VERSION};
 
 /// A larger value exceeds the limit of a log record.
@@ -52,18 +53,20 @@ pub(crate) fn execute_restore(context: &mut Context, arguments: &[&[u8]]) -> Com
         0 => None,
         _ => Some(format.parse_deadline(ttl, 1, context, arguments).unwrap_or(i64::MAX)),
     };
-    let value =
-        decode_payload_within(arguments[3], MAX_EXPANDED_BYTES).map_err(|error| match error {
-            RdbError::TooLarge => {
-                CommandError::Internal("the payload expands to more than 1 GiB".into())
-            }
-            RdbError::ChecksumMismatch | RdbError::UnsupportedVersion(_) => {
-                "DUMP payload version or checksum are wrong".into()
-            }
-            RdbError::Json(error) => error.into(),
-            RdbError::UnsupportedModuleType { .. } => format!("Bad data format: {error}").into(),
-            _ => "Bad data format".into(),
-        })?;
+    let memory_bytes = (context.spare_bytes / STORED_COPY_COUNT) as u64;
+    let limits = PayloadLimits { expanded_bytes: MAX_EXPANDED_BYTES, memory_bytes };
+    let value = decode_payload_within(arguments[3], limits).map_err(|error| match error {
+        RdbError::OutOfMemory => context.request_memory(),
+        RdbError::TooLarge => {
+            CommandError::Internal("the payload expands to more than 1 GiB".into())
+        }
+        RdbError::ChecksumMismatch | RdbError::UnsupportedVersion(_) => {
+            "DUMP payload version or checksum are wrong".into()
+        }
+        RdbError::Json(error) => error.into(),
+        RdbError::UnsupportedModuleType { .. } => format!("Bad data format: {error}").into(),
+        _ => "Bad data format".into(),
+    })?;
     if matches!(value, RdbValue::Json(_)) {
         check_cluster_version("a JSON document", JSON_CLUSTER_VERSION, context.cluster_version)?;
     }

@@ -96,6 +96,23 @@ fn parse_weight(text: Option<&[u8]>) -> CommandResult<u64> {
     Ok((score + 0.0).to_bits())
 }
 
+impl SortOptions<'_> {
+    /// How many candidates remain after some are discarded, and how many there are at most.
+    fn count_candidates(&self) -> (usize, usize) {
+        let kept_count = match (self.limit, &self.weight_pattern, self.keeps_order) {
+            (Some(limit), None, false) => self.offset.saturating_add(limit),
+            _ => usize::MAX,
+        };
+        (kept_count, kept_count.saturating_mul(2).max(MIN_CANDIDATE_COUNT))
+    }
+}
+
+/// The most elements that a SORT with `arguments` copies at once.
+pub(crate) fn count_sort_candidates(arguments: &[&[u8]]) -> usize {
+    let options = SortOptions::parse(Options::new(&arguments[2..]), hash_slot(arguments[1]), true);
+    options.map_or(0, |options| options.count_candidates().1)
+}
+
 struct Candidate {
     /// The bits of a score, or the offset of an alphabetic weight.
     weight: u64,
@@ -116,11 +133,7 @@ impl Candidates {
         element_count: usize,
         options: &SortOptions,
     ) -> CommandResult<Self> {
-        let kept_count = match (options.limit, &options.weight_pattern, options.keeps_order) {
-            (Some(limit), None, false) => options.offset.saturating_add(limit),
-            _ => usize::MAX,
-        };
-        let max_count = kept_count.saturating_mul(2).max(MIN_CANDIDATE_COUNT);
+        let (kept_count, max_count) = options.count_candidates();
         let mut candidates = Self::default();
         candidates.entries.reserve_exact(element_count.min(max_count));
         for element in elements {
@@ -173,7 +186,7 @@ impl Candidates {
         options: &SortOptions,
     ) -> CommandResult {
         let sources = self.iter().map(|element| (pattern, element));
-        let weights = copy_values(context, self.entries.len(), sources)?;
+        let weights = copy_values(context, &self.elements, sources)?;
         for (entry, (offset, weight)) in self.entries.iter_mut().zip(weights.iter()) {
             entry.weight =
                 if options.is_alphabetic { offset as u64 } else { parse_weight(weight)? };
@@ -233,7 +246,7 @@ pub(crate) fn execute_sort(
     let patterns = &options.output_patterns;
     let sources =
         elements.flat_map(|element| patterns.iter().map(move |pattern| (pattern, element)));
-    let values = copy_values(context, candidates.entries.len(), sources)?;
+    let values = copy_values(context, &candidates.elements, sources)?;
     drop(candidates);
     let Some(destination) = options.destination else {
         context.reply.write_array_header(values.len());

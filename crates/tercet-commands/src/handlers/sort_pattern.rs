@@ -3,6 +3,7 @@
 use tercet_data::{Transaction, ValueView};
 use tercet_resp::hash_slot;
 
+use crate::working_memory::STORED_COPY_COUNT;
 use crate::{CommandError, CommandResult, Context};
 
 /// Patterns can name one value any number of times. The copies may take this much more than
@@ -55,16 +56,20 @@ impl PackedValues {
     }
 }
 
-/// Returns the value of each pattern for its element. The sorted key has `element_count`.
+/// Returns the value of each pattern for its element. The sorted key has `elements`.
 pub(super) fn copy_values<'a>(
     context: &mut Context,
-    element_count: usize,
+    elements: &PackedValues,
     mut sources: impl Iterator<Item = (&'a Pattern<'a>, &'a [u8])>,
 ) -> CommandResult<PackedValues> {
     // A packed element can take less memory than the overhead of its one copy.
+    let overhead_bytes = elements.len() * COPY_OVERHEAD_BYTES;
     let max_bytes = MAX_EXCESS_BYTES
         + MAX_COPY_RATIO * context.transaction.table().memory_bytes()
-        + element_count * COPY_OVERHEAD_BYTES;
+        + overhead_bytes;
+    // The command's estimate covers one copy of the elements.
+    let reserved_bytes =
+        elements.bytes.len() + overhead_bytes + context.spare_bytes / STORED_COPY_COUNT;
     let (mut values, mut total_bytes) = (PackedValues::default(), 0);
     let copy_value = |(pattern, element): (&Pattern, _)| -> CommandResult<_> {
         let length = match pattern.read_value(context.transaction, element) {
@@ -85,7 +90,12 @@ pub(super) fn copy_values<'a>(
             let message = format!("the values of the patterns exceed {max_bytes} bytes");
             return Err(CommandError::Internal(message.into()));
         }
-        Ok(())
+        // Missing keys are fetched first.
+        match total_bytes > reserved_bytes {
+            true if context.missed_keys.is_empty() => Err(context.request_memory()),
+            true => Err(CommandError::NotResident),
+            false => Ok(()),
+        }
     };
     let values = sources.try_for_each(copy_value).map(|()| values);
     if context.missed_keys.is_empty() { values } else { Err(CommandError::NotResident) }

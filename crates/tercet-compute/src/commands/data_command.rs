@@ -13,7 +13,7 @@ use tercet_pipeline::{SlotScope, WaitReason};
 
 use super::{Origin, ServerContext, make_coded_error};
 use crate::client_memory::UNCHARGED_BYTES;
-use crate::execution::make_unserved_error;
+use crate::execution::{UNRESERVED_BYTES, make_unserved_error};
 use crate::session::SessionState;
 use crate::slot_store::SlotStore;
 
@@ -36,6 +36,7 @@ impl ServerContext<'_> {
         arguments: &[&[u8]],
     ) -> CommandResult<Option<Box<BlockRequest>>> {
         let mut measured_bytes = None;
+        self.execution.spare_bytes = UNRESERVED_BYTES;
         loop {
             let cost =
                 self.execution.estimate_cost(spec, arguments).max(measured_bytes.unwrap_or(0));
@@ -49,11 +50,15 @@ impl ServerContext<'_> {
                     }
                 },
             };
-            let outcome = if cost > MAX_INLINE_COST {
+            self.reserve_working_memory(spec, arguments, cost).await?;
+            let table_bytes = self.execution.get_locked_slot().table.memory_bytes();
+            let outcome = if cost > MAX_INLINE_COST || self.execution.spare_bytes > UNRESERVED_BYTES
+            {
                 Box::pin(self.execution.offload_command(spec, arguments, &mut self.reply)).await?
             } else {
                 self.execution.execute_command(spec, arguments, &mut self.reply)
             };
+            self.release_working_memory(table_bytes);
             let block_request = match outcome {
                 Outcome::Succeeded => None,
                 Outcome::Failed => match self.execution.internal_error.take() {
@@ -65,6 +70,10 @@ impl ServerContext<'_> {
                     let result = Box::pin(self.execution.fetch_under_lock(spec, arguments)).await;
                     self.session.record_wait(WaitReason::Fetch);
                     result.inspect_err(|_: &CommandError| self.execution.roll_back())?;
+                    continue;
+                }
+                Outcome::NeedsMemory => {
+                    self.execution.spare_bytes *= 2;
                     continue;
                 }
                 Outcome::ReplyTooLarge { length } if spec.is_pure_read() => {

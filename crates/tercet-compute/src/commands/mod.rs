@@ -25,6 +25,7 @@ mod scripting;
 mod side_effects;
 mod standby;
 mod transaction;
+mod working_memory;
 
 use tercet_commands::{CommandError, CommandResult, CommandSpec, ServerCommand};
 use tercet_resp::hash_slot;

@@ -36,6 +36,8 @@ use crate::worker::Worker;
 
 /// Effects of this length describe at most a few thousand changes.
 const MAX_UNDONE_BYTES: usize = 64 << 10;
+/// What a command may allocate without a reservation.
+pub(crate) const UNRESERVED_BYTES: usize = 2 << 20;
 /// The memory of a message without its contents, or of a typical keyspace event.
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
 const KEY_TOTALS: [Total; 3] = [Total::KeyspaceHits, Total::KeyspaceMisses, Total::ExpiredKeys];
@@ -121,6 +123,10 @@ pub(crate) struct Execution {
     pub is_client_reset: bool,
     /// The length at which the next command's reply is discarded.
     pub max_reply_bytes: usize,
+    /// The next command's `Context::spare_bytes`.
+    pub spare_bytes: usize,
+    /// By how much the commands so far have grown the table.
+    pub added_table_bytes: usize,
     /// Holds the next command's arguments, if they are large.
     pub input: Option<Arc<SharedInput>>,
     /// Set once EXEC executes its queued commands.
@@ -180,6 +186,8 @@ impl Execution {
             has_valkey_json_replies: false,
             is_client_reset: false,
             max_reply_bytes: usize::MAX,
+            spare_bytes: UNRESERVED_BYTES,
+            added_table_bytes: 0,
             input: None,
             is_transaction: false,
             peak_table_bytes: 0,
@@ -310,6 +318,7 @@ impl Execution {
         let clock_uncertainty_ms = log.get_clock_uncertainty_ms(self.now);
         let (dump_dialect, standby_id) = (self.dump_dialect, self.standby_id);
         let has_valkey_json_replies = self.has_valkey_json_replies;
+        let spare_bytes = self.spare_bytes;
         let cluster_version = self.worker.node.network.get_cluster_version();
         let (mut internal_error, mut has_relative_deadline) = (None, false);
         let outcome;
@@ -336,6 +345,7 @@ impl Execution {
             (context.clock_uncertainty_ms, context.standby_id) = (clock_uncertainty_ms, standby_id);
             (context.dialect, context.cluster_version) = (dump_dialect, cluster_version);
             context.has_valkey_json_replies = has_valkey_json_replies;
+            context.spare_bytes = spare_bytes;
             context.key_frequencies = Some(key_statistics);
             (context.is_retry, context.is_no_touch) = (is_retry, is_no_touch);
             let outcome = spec.execute(&mut context, arguments);
@@ -343,7 +353,7 @@ impl Execution {
             let mut missed_keys = context.missed_keys;
             internal_error = context.internal_error.map(Box::new);
             if spec.flags.contains(CommandFlags::READONLY)
-                && !matches!(outcome, Outcome::ReplyTooLarge { .. })
+                && !matches!(outcome, Outcome::ReplyTooLarge { .. } | Outcome::NeedsMemory)
             {
                 lookup_counts = (transaction.hit_count(), transaction.miss_count());
             }

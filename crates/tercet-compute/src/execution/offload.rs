@@ -30,6 +30,15 @@ impl Execution {
         cost.saturating_add(spec.estimate_waiter_cost(arguments, cost, waiter_count))
     }
 
+    pub fn estimate_working_bytes(&self, spec: &CommandSpec, arguments: &[&[u8]]) -> usize {
+        let locked = self.locked_slot.as_ref().expect("a slot is attached");
+        spec.estimate_working_bytes(&locked.table, self.now_ms, arguments)
+    }
+
+    pub fn get_effect_bytes(&self) -> usize {
+        self.effects.len()
+    }
+
     /// [`Self::execute_command`] on an offload thread. The slot stays locked.
     /// Fails, and rolls the execution back, if the slot was handed off meanwhile.
     pub async fn offload_command(
@@ -130,6 +139,7 @@ impl Execution {
         let slot_state = (self.locked_slot.take(), self.now_ms, self.uses_committed_view);
         let client_state =
             (self.writer, self.is_no_touch, self.has_valkey_json_replies, self.max_reply_bytes);
+        let spare_bytes = self.spare_bytes;
         let changes = (take(&mut self.effects), self.flags, take(&mut self.missed_keys));
         let results = (self.events.take(), take(&mut self.messages), take(&mut self.key_counts));
         let failure = (self.is_rolled_back, self.internal_error.take());
@@ -144,6 +154,7 @@ impl Execution {
                 target.has_valkey_json_replies,
                 target.max_reply_bytes,
             ) = client_state;
+            target.spare_bytes = spare_bytes;
             (target.effects, target.flags, target.missed_keys) = changes;
             (target.events, target.messages, target.key_counts) = results;
         }

@@ -20,7 +20,7 @@ use super::Execution;
 use crate::commit_dependency::CommitDependency;
 use crate::node::Node;
 use crate::replication::SlotLog;
-use crate::residency::{FetchedMemory, KeyFetch, LARGE_KEY_BYTES};
+use crate::residency::{FetchedMemory, KeyFetch, LARGE_KEY_BYTES, convert_fetch_error};
 use crate::slot_store::SlotStore;
 use crate::slots::OwnedSlot;
 
@@ -288,7 +288,7 @@ impl Execution {
                     // Starting over is cheaper than locking the slot while a large key loads.
                     return Ok(Some(key));
                 }
-                residency.load_into(slot, table, &key).await.or(Err(CommandError::NotResident))?;
+                residency.load_into(slot, table, &key).await.map_err(convert_fetch_error)?;
             }
             Ok(None)
         };

@@ -95,7 +95,9 @@ impl Execution {
             Outcome::WouldBlock(_) => return false,
             // Only an expiry skips the fetch, and it enables no pop.
             Outcome::NotResident if !waiter.is_stream_read() => return false,
-            Outcome::NotResident | Outcome::ReplyTooLarge { .. } => WaiterState::RetryRequested,
+            Outcome::NotResident | Outcome::NeedsMemory | Outcome::ReplyTooLarge { .. } => {
+                WaiterState::RetryRequested
+            }
             Outcome::Succeeded | Outcome::Failed => WaiterState::Served { reply, dependency },
         };
         waiter.client.block_state.store(BlockState::NotBlocked);

@@ -91,10 +91,12 @@ impl ResidencyManager {
             self.slots.with_table(*slot, |table| install_members(table, ticket, &fragments)).await;
             return Ok(());
         }
+        self.check_loadable(*slot, ticket.key())?;
         if self.is_evicted_after_load(*slot, ticket.key(), estimated_bytes) {
             // A repeated command would not find the key resident.
             let load = self.load_large_key(fetch, estimated_bytes);
-            return timeout(OVERSIZED_LOAD_TIMEOUT, load).await.or(Err(FetchError::Unavailable));
+            timeout(OVERSIZED_LOAD_TIMEOUT, load).await.or(Err(FetchError::Unavailable))?;
+            return self.check_loadable(*slot, ticket.key());
         }
         if !self.is_load_short(estimated_bytes, 1) {
             return Err(FetchError::Overloaded);
@@ -227,6 +229,7 @@ impl ResidencyManager {
         let (start_time, deadline) = (read_time(), Instant::now() + SCRIPT_LOAD_TIMEOUT);
         // An ownership change needs the lock that the script holds.
         while !self.slots.is_change_pending(slot) && Instant::now() < deadline {
+            self.check_loadable(slot, ticket.key())?;
             if let Ok(Some(result)) = timeout(SCRIPT_POLL_INTERVAL, task.join_next()).await {
                 let old_bytes = table.memory_bytes();
                 table.install_key(&ticket, result.expect("a panic aborts"));

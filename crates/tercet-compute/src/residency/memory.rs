@@ -12,6 +12,7 @@ use tercet_residency::MemoryStatus;
 use super::ResidencyManager;
 use super::allocator::purge_unused_pages;
 use super::defragmenter::Defragmenter;
+use super::working_memory::WorkingMemory;
 use crate::slot_store::SlotStore;
 
 /// Above this share of the limit, background loading keeps keys without their values.
@@ -45,6 +46,8 @@ const URGENT_PURGE_PERCENT: u64 = 60;
 const URGENT_PURGE_INTERVAL: Duration = Duration::from_millis(10);
 /// Loads of large keys wait if they would take the process above this share of `--total-memory`.
 const MAX_LOADED_PERCENT: u64 = 85;
+/// No load or reservation may take the process above this share of `--total-memory`.
+const MAX_RESIDENT_PERCENT: u64 = 90;
 /// The memory that building a key takes, in percent of its size in storage.
 const BUILT_KEY_PERCENT: u64 = 150;
 
@@ -61,12 +64,13 @@ pub(crate) struct MemoryBudget {
     pub(super) followed_bytes: Arc<AtomicU64>,
     /// The estimated size of the large keys that are being built.
     pub(super) loading_bytes: Arc<AtomicU64>,
+    pub(super) working: WorkingMemory,
     is_eviction_futile: AtomicBool,
     is_eviction_active: AtomicBool,
 }
 
 impl MemoryBudget {
-    pub fn new(limit_bytes: u64, total_bytes: u64) -> Self {
+    pub fn new(limit_bytes: u64, total_bytes: u64, capacity_bytes: u64) -> Self {
         Self {
             total_bytes,
             max_limit_bytes: limit_bytes,
@@ -75,6 +79,7 @@ impl MemoryBudget {
             table_bytes: AtomicU64::new(0),
             followed_bytes: Arc::default(),
             loading_bytes: Arc::default(),
+            working: WorkingMemory::new(capacity_bytes),
             is_eviction_futile: AtomicBool::new(false),
             is_eviction_active: AtomicBool::new(false),
         }
@@ -142,8 +147,15 @@ impl MemoryBudget {
 
     /// The tables' size would not do: an evicted key takes memory until it is deallocated and purged.
     pub(super) fn has_memory_for_loads(&self) -> bool {
-        read_resident_bytes() + calculate_share(self.loading_bytes.load(Relaxed), BUILT_KEY_PERCENT)
+        read_resident_bytes()
+            + self.working.get_reserved_bytes()
+            + calculate_share(self.loading_bytes.load(Relaxed), BUILT_KEY_PERCENT)
             <= calculate_share(self.total_bytes, MAX_LOADED_PERCENT)
+    }
+
+    pub(super) fn measure_free_bytes(&self) -> u64 {
+        calculate_share(self.total_bytes, MAX_RESIDENT_PERCENT)
+            .saturating_sub(read_resident_bytes())
     }
 
     /// Eviction makes room for this much of the large keys before they are installed.
@@ -181,7 +193,7 @@ impl MemoryBudget {
     }
 }
 
-fn calculate_share(bytes: u64, percent: u64) -> u64 {
+pub(super) fn calculate_share(bytes: u64, percent: u64) -> u64 {
     (bytes / 100).saturating_mul(percent)
 }
 
@@ -199,7 +211,9 @@ impl ResidencyManager {
         let (mut exhausted_round_count, mut empty_round_count) = (0, 0);
         loop {
             let used_bytes = self.memory.sample_usage(&*self.slots);
-            let needed_bytes = used_bytes + self.memory.get_loading_excess();
+            let needed_bytes = used_bytes
+                + self.memory.get_loading_excess()
+                + self.memory.working.get_displaced_bytes(self.memory.limit_bytes());
             let is_exhausted = needed_bytes >= self.memory.get_share(REFUSAL_LIMIT_PERCENT);
             exhausted_round_count = if is_exhausted { exhausted_round_count + 1 } else { 0 };
             let is_futile =

@@ -14,6 +14,7 @@ mod oversized_keys;
 mod range_reader;
 mod reader;
 mod reloads;
+mod working_memory;
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,10 +47,12 @@ pub(crate) use self::key_fetch::KeyFetch;
 use self::link_monitor::{LinkMonitor, monitor_links};
 pub(crate) use self::memory::{MemoryBudget, read_resident_bytes};
 use self::metrics::Metrics;
-use self::oversized_keys::SearchedHashes;
+pub(crate) use self::oversized_keys::convert_fetch_error;
+use self::oversized_keys::{SearchedHashes, UnloadableKeys};
 pub(crate) use self::range_reader::{NameRead, Retention};
 use self::reader::{ReadStream, StorageReader};
 use self::reloads::RecentLoads;
+pub(crate) use self::working_memory::Reservation;
 use crate::config::ComputeConfig;
 use crate::event_loops::EventLoops;
 use crate::replication::{SlotLog, read_storage_time_ms, read_time};
@@ -84,6 +87,7 @@ pub struct ResidencyManager {
     recent_loads: RecentLoads,
     fragment_reads: Mutex<FragmentReads>,
     hash_read_permits: Semaphore,
+    unloadable_keys: Mutex<UnloadableKeys>,
     searched_hashes: Mutex<SearchedHashes>,
     /// The owned slots whose first loading has not finished.
     loading_slots: RwLock<BTreeSet<Slot>>,
@@ -114,7 +118,7 @@ impl ResidencyManager {
         let max_total_load_rate = config.ownership.max_total_load_rate.as_u64();
         let [limit_bytes, total_bytes] = [config.ownership.max_memory, config.total_memory]
             .map(|size| size.expect("the memory plan is applied").as_u64());
-        let memory = MemoryBudget::new(limit_bytes, total_bytes);
+        let memory = MemoryBudget::new(limit_bytes, total_bytes, config.table_capacity_bytes);
         let reader = StorageReader {
             digest_relay: DigestRelay::new(network.clone(), controller.clone()),
             network,
@@ -142,6 +146,7 @@ impl ResidencyManager {
             recent_loads: RecentLoads::default(),
             fragment_reads: Mutex::default(),
             hash_read_permits: Semaphore::new(MAX_HASH_READ_COUNT),
+            unloadable_keys: Mutex::default(),
             searched_hashes: Mutex::default(),
             loading_slots: RwLock::default(),
             status: Mutex::default(),
@@ -216,7 +221,9 @@ impl ResidencyManager {
         estimated_bytes: u64,
     ) -> oneshot::Receiver<()> {
         let (key, (waiter, end)) = (Bytes::copy_from_slice(key), oneshot::channel());
-        _ = self.demands.send(KeyDemand { slot, key, estimated_bytes, waiter });
+        if self.check_loadable(slot, &key).is_ok() {
+            _ = self.demands.send(KeyDemand { slot, key, estimated_bytes, waiter });
+        }
         end
     }
 
@@ -312,6 +319,15 @@ impl Host for ResidencyManager {
 
     fn has_memory_for_loads(&self) -> bool {
         self.memory.has_memory_for_loads()
+    }
+
+    fn can_allocate(&self, byte_count: u64) -> bool {
+        byte_count <= self.memory.measure_free_bytes()
+    }
+
+    fn record_unloadable_key(&self, slot: Slot, key: &Bytes) {
+        tracing::warn!(slot, "a large key does not fit in --total-memory");
+        self.unloadable_keys.lock().insert(slot, key.clone());
     }
 
     fn get_memory_status(&self) -> MemoryStatus {

@@ -49,6 +49,13 @@ pub(super) fn start(
         let mut reply = state.worker.take_buffer();
         let result = run_command(&mut state, &mut command, now, &mut reply).await;
         state.finish_tracked_reads();
+        if let (Some(reservation), Ok(Some(dependency))) = (state.working_memory.take(), &result) {
+            let dependency = dependency.clone();
+            tokio::spawn(async move {
+                _ = dependency.wait_for_commit().await;
+                drop(reservation);
+            });
+        }
         if state.reroute == Reroute::Requested {
             state.operation_outcome = None;
             let rerouted_command = Some(Box::new(command));

@@ -22,6 +22,7 @@ use crate::node::MemoryState;
 use crate::node::Node;
 use crate::owned_command::OwnedCommand;
 use crate::replication::{ClockReading, read_time};
+use crate::residency::convert_fetch_error;
 use crate::slots::{Access, LockedSlot};
 
 impl SessionState {
@@ -90,8 +91,9 @@ impl SessionState {
 
     pub async fn fetch_keys(&mut self, slot: Slot, keys: MissingKeys) -> CommandResult {
         while self.must_repeat_fetch() {
-            if keys.clone().fetch_all(self.node, slot).await.is_ok() {
-                return self.conclude_fetch(slot, Ok(()));
+            let result = keys.clone().fetch_all(self.node, slot).await;
+            if matches!(result, Ok(()) | Err(FetchError::OutOfMemory)) {
+                return self.conclude_fetch(slot, result);
             }
             tokio::time::sleep(TIMEOUT_CHECK_INTERVAL).await;
             self.finish_wait(WaitReason::Fetch)?;
@@ -112,10 +114,8 @@ impl SessionState {
         slot: Slot,
         result: Result<(), FetchError>,
     ) -> CommandResult {
-        if result.is_ok() {
-            return self.finish_wait(WaitReason::Fetch);
-        }
-        let error = self.node.find_redirect(slot).unwrap_or(CommandError::NotResident);
+        let Err(error) = result else { return self.finish_wait(WaitReason::Fetch) };
+        let error = self.node.find_redirect(slot).unwrap_or_else(|| convert_fetch_error(error));
         Err(self.refuse_slot(slot, error))
     }
 

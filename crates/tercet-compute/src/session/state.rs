@@ -23,9 +23,10 @@ use crate::metadata::Metadata;
 use crate::node::{MemoryState, Node};
 use crate::pubsub::{ChannelKind, Publication};
 use crate::replication::{ClockReading, read_clocks};
+use crate::residency::Reservation;
 use crate::slots::{Access, LockedSlot};
 use crate::statistics::Total;
-use crate::tracking::{Tracker, TrackingMode};
+use crate::tracking::{Tracker, TrackingLimits, TrackingMode};
 use crate::worker::{TimeSlice, Worker};
 
 /// The setting of CLIENT REPLY.
@@ -76,6 +77,8 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub memory_account: Arc<MemoryAccount>,
     /// Set if the operation stopped before any write, and can start over once this is reserved.
     pub awaited_reply_bytes: Option<usize>,
+    /// Covers the current operation's results, until its record has committed.
+    pub working_memory: Option<Reservation>,
     /// When the current command was dispatched, an earlier reply was waiting for a commit.
     pub(super) has_pending_commits: bool,
     /// The mailbox must be sent before the current operation's reply. After the end of a
@@ -112,6 +115,7 @@ impl SessionState {
                 client.clone(),
             )),
             awaited_reply_bytes: None,
+            working_memory: None,
             client,
             user: metadata.users.get_default().clone(),
             metadata,
@@ -270,9 +274,9 @@ impl SessionState {
             execution.get_slot().inspect(|&slot| tracker.defer_invalidations(slot));
             tracker.has_read_after_write.fetch_or(execution.has_written(), Relaxed);
             let tracked_keys = &mut execution.get_observers().tracked_keys;
-            let max_key_count = self.metadata.settings.tracking_max_key_count;
+            let limits = TrackingLimits::new(&self.node.config, &self.metadata.settings);
             for key in spec.get_keys(arguments) {
-                tracked_keys.add_key(key, tracker, &self.node.slots.tracking, max_key_count);
+                tracked_keys.add_key(key, tracker, &self.node.slots.tracking, limits);
             }
         }
     }

@@ -35,7 +35,7 @@ use crate::key_statistics::KeyStatistics;
 use crate::pubsub::Subscriptions;
 use crate::replication::{SlotLog, read_time};
 use crate::statistics::{SlotStatistics, TableTotals};
-use crate::tracking::Tracking;
+use crate::tracking::{Tracking, TrackingLimits};
 
 const NO_EXPIRY: u64 = u64::MAX;
 
@@ -185,11 +185,11 @@ impl Slots {
         self.finish_undo_update(slot, table);
     }
 
-    /// Invalidates at most one cached key of each slot, until at most `max_key_count` are tracked.
-    pub(crate) fn trim_tracked_keys(&self, max_key_count: usize) {
+    /// Invalidates at most one cached key of each slot, until there is room within `limits`.
+    pub(crate) fn trim_tracked_keys(&self, limits: TrackingLimits) {
         let (low_cells, high_cells) = self.cells.split_at(rand::random_range(0..SLOT_COUNT));
         let cells = high_cells.iter().chain(low_cells);
-        for cell in cells.take_while(|_| self.tracking.get_key_count() > max_key_count) {
+        for cell in cells.take_while(|_| self.tracking.needs_trimming(limits)) {
             if let Some(mut state) = cell.state.try_lock()
                 && let Some(OwnedSlot { observers: Some(observers), .. }) = &mut state.owned
             {

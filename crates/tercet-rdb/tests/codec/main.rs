@@ -7,8 +7,9 @@ use rand_chacha::ChaCha8Rng;
 use tercet_data::stream::{Stream, StreamDelta, StreamId, encode_items};
 use tercet_data::{KeyHasher, SlotTable, ValueView};
 use tercet_rdb::{
-    Dialect, FileEntry, FileReader, KeyHeader, RdbError, RdbValue, decode_library_payload,
-    decode_payload, decode_payload_within, decode_value, encode_library_payload,
+    Dialect, FileEntry, FileReader, KeyHeader, PayloadLimits, RdbError, RdbValue,
+    decode_library_payload, decode_payload, decode_payload_within, decode_value,
+    encode_library_payload,
 };
 
 /// The file, its number of function libraries, and whether it has field deadlines.
@@ -292,8 +293,12 @@ fn limits_the_expansion_of_shared_field_names() {
         stream.apply(&StreamDelta::Append { id, items }).unwrap();
     }
     let payload = RdbValue::from(ValueView::Stream(&stream)).encode_payload(Dialect::Redis);
-    assert!(decode_payload_within(&payload, 1 << 20).is_ok());
-    assert!(matches!(decode_payload_within(&payload, 50_000), Err(RdbError::TooLarge)));
+    let limit_expansion = |expanded_bytes| PayloadLimits { expanded_bytes, ..PayloadLimits::NONE };
+    assert!(decode_payload_within(&payload, limit_expansion(1 << 20)).is_ok());
+    assert!(matches!(
+        decode_payload_within(&payload, limit_expansion(50_000)),
+        Err(RdbError::TooLarge)
+    ));
 }
 
 #[test]

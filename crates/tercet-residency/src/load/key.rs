@@ -87,7 +87,12 @@ pub async fn read_whole_key(
         (KeyLoad::new(key, 0, Arc::default()), vec![Destination::new(slot, None)]);
     let load = Load::new(Work::Key(key.clone()), destinations, Priority::DemandedKey);
     let load = &Load { attempt, ..load };
-    Ok(Run::new(load, host).read_members(&key.key, None, HashRange::ALL).await?.0.finish())
+    let mut run = Run::new(load, host);
+    let result = run.read_members(&key, None, HashRange::ALL).await;
+    if result.as_ref().is_err_and(|error| run.is_out_of_memory(error)) {
+        host.record_unloadable_key(slot, &key.key);
+    }
+    Ok(result?.0.finish())
 }
 
 impl<H: Host> Run<'_, H> {
@@ -106,7 +111,7 @@ impl<H: Host> Run<'_, H> {
         // Any range of a string, list or stream is the whole value, so a tiny one tells the type.
         let member_range =
             if range_count == 1 { HashRange::ALL } else { HashRange { first: 0, last: 0 } };
-        match self.read_members(&key.key, Some(&guard), member_range).await {
+        match self.read_members(key, Some(&guard), member_range).await {
             Ok((builder, _)) if range_count > 1 && has_members(&builder) => {
                 let member_ranges = Vec::from_iter(HashRange::ALL.split(range_count));
                 let (range_count, parts) = (member_ranges.len(), Mutex::default());
@@ -117,6 +122,7 @@ impl<H: Host> Run<'_, H> {
                 }));
             }
             Ok((builder, lsn)) => self.install_key(key, &guard, builder.finish(), (lsn, lsn)).await,
+            Err(error) if self.is_out_of_memory(&error) => self.abandon_key(key, &guard).await,
             Err(error) => {
                 tracing::debug!(%error, "cannot load a large key");
                 self.retry_work(Work::Key(key.clone()), self.load.destinations.clone());
@@ -127,10 +133,13 @@ impl<H: Host> Run<'_, H> {
     pub(super) async fn load_member_range(&mut self, ranges: &Arc<MemberRanges>, range: HashRange) {
         let MemberRanges { key, guard, range_count, parts } = &**ranges;
         let destinations = self.load.destinations.clone();
-        let part = match self.read_members(&key.key, Some(guard), range).await {
+        let part = match self.read_members(key, Some(guard), range).await {
             Ok(part) => part,
             Err(_) if !self.is_guard_valid(Some(guard)).await => {
                 return self.finish_key(key, KeyResult::Unneeded);
+            }
+            Err(error) if self.is_out_of_memory(&error) => {
+                return self.abandon_key(key, guard).await;
             }
             Err(error) => {
                 tracing::debug!(%error, "cannot load a member range");
@@ -192,20 +201,32 @@ impl<H: Host> Run<'_, H> {
 
     async fn read_members(
         &mut self,
-        key: &Bytes,
+        key: &KeyLoad,
         guard: Option<&Guard>,
         member_range: HashRange,
     ) -> io::Result<(KeyBuilder, Lsn)> {
         let barrier = if let Some(Guard::Followed(barrier)) = guard { Some(barrier) } else { None };
         let target = self.load.destinations[0].get_read_target(self.host, barrier);
         let target = target.ok_or_else(|| io::Error::other("the slot is lost"))?;
-        let operation =
-            ReadOperation::Fetch { target, key: key.clone(), member_range, max_key_bytes: None };
+        let operation = ReadOperation::Fetch {
+            target,
+            key: key.key.clone(),
+            member_range,
+            max_key_bytes: None,
+        };
         let mut stream = self.host.open_stream(self.build_request(target.slot, operation)).await?;
         let mut builder = KeyBuilder::new(member_range.first..=member_range.last);
+        let mut read_bytes = 0;
         while self.is_guard_valid(guard).await {
             match stream.next_item(self.load.get_priority()).await? {
                 Some(ReadItem::Effects { effects, .. }) => {
+                    read_bytes += effects.len() as u64;
+                    // The tree of a sorted set is built at the end, beside a list of its elements.
+                    let is_sorted_set = builder.value_type() == Some(ValueType::SortedSet);
+                    let tree_bytes = u64::from(is_sorted_set) * read_bytes.max(key.estimated_bytes);
+                    if !self.host.can_allocate(effects.len() as u64 + tree_bytes) {
+                        return Err(io::ErrorKind::OutOfMemory.into());
+                    }
                     builder.push_effects(&effects).map_err(io::Error::other)?;
                 }
                 Some(ReadItem::SnapshotEnd { lsn, .. }) => return Ok((builder, lsn)),
@@ -213,6 +234,20 @@ impl<H: Host> Run<'_, H> {
             }
         }
         Err(io::Error::other("the load was cancelled"))
+    }
+
+    /// Whether `error` says that a key does not fit, although eviction has had time to free memory.
+    fn is_out_of_memory(&self, error: &io::Error) -> bool {
+        error.kind() == io::ErrorKind::OutOfMemory && self.load.attempt >= MAX_MEMORY_ATTEMPT_COUNT
+    }
+
+    async fn abandon_key(&mut self, key: &KeyLoad, guard: &Guard) {
+        let destination = &self.load.destinations[0];
+        if let Guard::Owned(ticket) = guard {
+            self.host.record_unloadable_key(destination.slot, &key.key);
+            destination.with_owned_table(self.host, |table| table.cancel_fetch(ticket)).await;
+        }
+        self.finish_key(key, KeyResult::Skipped);
     }
 
     async fn install_key(

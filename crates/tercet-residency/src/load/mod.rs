@@ -60,6 +60,14 @@ pub trait Host: Sync {
     /// Whether the memory that the process does not use yet suffices for the keys that are being built.
     fn has_memory_for_loads(&self) -> bool;
 
+    /// Whether a key that is being built may take `byte_count` more than the process uses now.
+    fn can_allocate(&self, _byte_count: u64) -> bool {
+        true
+    }
+
+    /// The load of `key` has ended, because [`Self::can_allocate`] has kept failing.
+    fn record_unloadable_key(&self, _slot: Slot, _key: &Bytes) {}
+
     /// A key above this size cannot be fetched on demand.
     fn get_large_key_bytes(&self) -> u64;
 }

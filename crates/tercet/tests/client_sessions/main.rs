@@ -51,3 +51,4 @@ mod transactions;
 mod uncommitted_writes;
 mod wait_states;
 mod watches;
+mod working_memory;

@@ -1,0 +1,74 @@
+//! Bounds the memory that a command allocates beyond its request and its reply, so that the node can
+//! reserve it first. The factors are from measurements (journal/memory-plan.md).
+
+use tercet_data::{KeySize, SlotTable};
+
+use crate::cost::Extent;
+use crate::handlers::sort::count_sort_candidates;
+use crate::{CommandError, CommandSpec, Context, KeyFlags};
+
+/// A stored result exists as a list of elements, as the value, as effects in a growing buffer, and as
+/// the record.
+pub(crate) const STORED_COPY_COUNT: usize = 5;
+const RETURNED_COPY_COUNT: usize = 2;
+/// For the reference to an element in a list or a hash table.
+const ELEMENT_OVERHEAD_BYTES: usize = 40;
+
+impl CommandSpec {
+    /// Excludes what the command takes from [`Context::spare_bytes`]. The result is small unless
+    /// [`Self::estimate_cost`] is large.
+    pub fn estimate_working_bytes(
+        &self,
+        table: &SlotTable,
+        now_ms: u64,
+        arguments: &[&[u8]],
+    ) -> usize {
+        let copy_count = if self.is_write() { STORED_COPY_COUNT } else { RETURNED_COPY_COUNT };
+        let charge_key = |size: KeySize| {
+            size.memory_bytes * copy_count + size.element_count * ELEMENT_OVERHEAD_BYTES
+        };
+        let keys = self.get_keys_with_flags(arguments);
+        let sources = keys.filter(|(_, flags)| flags.contains(KeyFlags::ACCESS));
+        let mut sizes = sources.map(|(key, _)| table.measure_key(key, now_ms));
+        // These costs count the bytes that are copied, and more than the overhead for each element.
+        let estimate_cost = || self.estimate_cost(table, now_ms, arguments);
+        match (self.extent, self.name) {
+            (Extent::Intersection, "sintercard" | "zintercard") => 0,
+            (Extent::Intersection, _) => {
+                let smallest = sizes.min_by_key(|size| size.map(|size| size.element_count));
+                smallest.flatten().map_or(0, charge_key)
+            }
+            (Extent::Difference, _) => sizes.next().flatten().map_or(0, charge_key),
+            (Extent::Sort, _) => table.measure_key(arguments[1], now_ms).map_or(0, |size| {
+                let element_count = size.element_count.min(count_sort_candidates(arguments));
+                let memory_bytes = size.memory_bytes.min(element_count * size.element_bytes);
+                charge_key(KeySize { element_count, memory_bytes, ..size })
+            }),
+            (Extent::StringGrowth | Extent::Product, _) => estimate_cost(),
+            (Extent::Payload, _) => arguments[3].len() * STORED_COPY_COUNT,
+            (_, "zrangestore" | "spop" | "srandmember" | "zrandmember" | "hrandfield") => {
+                let total_bytes = sizes.flatten().map(charge_key).sum::<usize>();
+                total_bytes.min(estimate_cost().saturating_mul(copy_count))
+            }
+            // Whole values are encoded without a list of their elements.
+            (_, "copy" | "rename" | "renamenx" | "bitop") => {
+                sizes.flatten().map(|size| size.memory_bytes * (STORED_COPY_COUNT - 1)).sum()
+            }
+            (_, name) if builds_result(name) => sizes.flatten().map(charge_key).sum(),
+            _ => 0,
+        }
+    }
+}
+
+fn builds_result(name: &str) -> bool {
+    name == "dump"
+        || ["sunion", "zunion", "georadius", "geosearch"].iter().any(|stem| name.starts_with(stem))
+}
+
+impl Context<'_, '_> {
+    /// Ends a command that has changed nothing, and needs more than [`Self::spare_bytes`].
+    pub(crate) fn request_memory(&mut self) -> CommandError {
+        self.needs_memory = true;
+        CommandError::OutOfMemory
+    }
+}

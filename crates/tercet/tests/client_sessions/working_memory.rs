@@ -1,0 +1,123 @@
+//! Commands that build large results, and keys that are too large to load, stay within `--total-memory`.
+
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT};
+
+use crate::large_keys::{fill_key, restart_node};
+use crate::support::{Client, configure_single_node, read_peak_rss_bytes, start_single_node};
+
+/// It leaves 115 MB for `--max-memory`, and 170 MB for the tables and the results together.
+const TOTAL_BYTES: usize = 512 << 20;
+
+fn start_small_node() -> (Cluster, Client) {
+    let cluster = configure_single_node().env("TERCET_TOTAL_MEMORY", TOTAL_BYTES).start();
+    let client = Client::connect_to_first(&cluster);
+    client.0.set_timeout(DEFAULT_TIMEOUT);
+    (cluster, client)
+}
+
+#[track_caller]
+fn assert_peak_fits(cluster: &Cluster) {
+    let peak_bytes = read_peak_rss_bytes(cluster);
+    assert!(peak_bytes <= TOTAL_BYTES, "the peak resident size was {peak_bytes} bytes");
+}
+
+fn push_elements(client: &mut Client, key: &str, element_count: usize) {
+    let request = Vec::from_iter(["RPUSH", key].into_iter().chain(["1"; 10_000]));
+    for _ in 0..element_count / 10_000 {
+        assert!(client.0.call(&request).as_integer().is_some());
+    }
+}
+
+#[test]
+fn result_that_cannot_fit_is_refused_and_changes_nothing() {
+    let (cluster, mut client) = start_small_node();
+    push_elements(&mut client, "{t}list", 12_000_000);
+    fill_key(&mut client, "{t}set", 40_000, "'SADD', key, value");
+    client.assert_replies("SETRANGE {t}1 999999 x\nSETRANGE {t}text 15000 x", "1000000 | 15001");
+    for command in [
+        "SORT_RO {t}list LIMIT 11000000 1",
+        "SORT {t}list LIMIT 0 100 BY nosort GET {t}* GET {t}* GET {t}* STORE {t}result",
+        "ZUNIONSTORE {t}result 1 {t}set",
+        "SUNION {t}set {t}set {t}set",
+        "COPY {t}set {t}result",
+        "RENAME {t}set {t}result",
+        "SETRANGE {t}result 500000000 x",
+        "SETBIT {t}result 4000000000 1",
+        "LCS {t}text {t}text IDX",
+    ] {
+        let reply = client.call(command);
+        let error = reply.as_error().unwrap_or_else(|| panic!("{command} has succeeded"));
+        assert!(error.starts_with("OOM the command needs up to"), "{command}: {error}");
+    }
+    client.assert_replies("EXISTS {t}result\nSORT_RO {t}list LIMIT 0 1", "0 | ['1']");
+    assert_peak_fits(&cluster);
+}
+
+#[test]
+fn payload_that_expands_beyond_the_memory_is_refused() {
+    let (cluster, mut client) = start_small_node();
+    push_elements(&mut client, "small", 100_000);
+    push_elements(&mut client, "large", 2_500_000);
+    for (key, expected) in [("small", "+OK"), ("large", "-OOM the command needs up to...")] {
+        let payload = client.call(&format!("DUMP {key}"));
+        let Some(payload) = payload.as_bytes() else {
+            panic!("DUMP returned {payload:?}");
+        };
+        client.0.send([b"RESTORE", &b"copy"[..], b"0", payload, b"REPLACE"]).unwrap();
+        client.assert_received(expected);
+    }
+    client.assert_replies("LLEN copy", "100000");
+    assert_peak_fits(&cluster);
+}
+
+#[test]
+fn transaction_or_script_that_adds_too_much_in_small_steps_is_undone() {
+    let (cluster, mut client) = start_small_node();
+    let script = r#"for n = 1, 1500 do redis.call("SETRANGE", KEYS[1] .. n, 400000, "x") end"#;
+    client.assert_replies(&format!("EVAL '{script}' 1 {{t}}"), "-OOM the command needs up to...");
+    client.assert_replies("MULTI", "+OK");
+    for number in 1..=1500 {
+        client.assert_replies(&format!("SETRANGE {{t}}{number} 400000 x"), "+QUEUED");
+    }
+    client.assert_replies("EXEC", "-OOM the command needs up to...");
+    client.wait_for_reply("EXISTS {t}1", "0");
+    assert_peak_fits(&cluster);
+}
+
+#[test]
+fn concurrent_results_wait_for_each_other_and_for_eviction() {
+    let (cluster, mut client) = start_small_node();
+    for index in 0..200 {
+        client.assert_replies(&format!("SETRANGE cold{index} 499999 x"), "500000");
+    }
+    let mut clients = Vec::from_iter((0..12).map(|_| Client::connect_to_first(&cluster)));
+    for (index, client) in clients.iter_mut().enumerate() {
+        client.0.set_timeout(DEFAULT_TIMEOUT);
+        client.send(&format!("SETRANGE large{index} 79999999 x"));
+    }
+    clients.iter_mut().for_each(|client| client.assert_received("80000000"));
+    assert_peak_fits(&cluster);
+}
+
+#[test]
+fn key_that_cannot_fit_is_not_loaded_and_its_fields_are_served() {
+    let mut cluster = start_single_node();
+    fill_key(&mut Client::connect_to_first(&cluster), "{t}h", 600_000, "'HSET', key, n, value");
+    let mut client = restart_node(&mut cluster, "--total-memory", &TOTAL_BYTES.to_string());
+    client.0.set_timeout(2 * DEFAULT_TIMEOUT);
+    client.wait_for_reply("HLEN {t}h", "OOM the command needs all of a key");
+    client.wait_for_reply("HSTRLEN {t}h 7", "1000");
+    assert_peak_fits(&cluster);
+}
+
+#[test]
+fn tracked_keys_with_long_names_are_invalidated_to_stay_within_the_memory() {
+    let (cluster, mut client) = start_small_node();
+    client.assert_replies("CLIENT TRACKING ON", "+OK");
+    let name = "x".repeat(100_000);
+    for index in 0..6000 {
+        assert_eq!(client.0.call(["STRLEN", &format!("{index}{name}")]).as_integer(), Some(0));
+    }
+    assert!(client.read_info_counter("tracking_total_keys") > 0);
+    assert_peak_fits(&cluster);
+}
