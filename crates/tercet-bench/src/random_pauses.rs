@@ -63,12 +63,13 @@ fn count_takeovers(
 }
 
 /// Returns the number of events of each kind since the cluster started.
-fn count_events(testbed: &TercetCluster) -> anyhow::Result<[(&'static str, f64); 3]> {
+fn count_events(testbed: &TercetCluster) -> anyhow::Result<[(&'static str, f64); 4]> {
     let logs = testbed.read_logs();
     let count_messages = |text| logs.iter().map(|log| log.matches(text).count() as f64).sum();
     let wait_count = sum_metric(testbed.get_nodes(), Role::Compute, "tercet_compute_lease_waits")?;
     Ok([
         ("elections", count_messages("elected leader")),
+        ("evacuations", count_messages("is_degraded: true")),
         ("lease expiries at one replica", count_messages("expired=[(")),
         ("lease waits", wait_count),
     ])

@@ -36,6 +36,9 @@ pub enum Refusal {
     /// A command has found a cause of its own, and has changed nothing.
     #[error("TRYAGAIN {0}")]
     Interrupted(Cow<'static, str>),
+    /// The request has queued for so long that its client would give up before the reply.
+    #[error("TRYAGAIN The node is overloaded")]
+    Overloaded,
 }
 
 impl Refusal {

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use quanta::Instant;
 use tercet_commands::CommandSpec;
 use tercet_net::threads::spawn_configured_runtime;
+use tercet_pipeline::LoadShedder;
 use tercet_scripting::Interpreter;
 use tikv_jemalloc_ctl::{Access, Name};
 use tokio::runtime::Handle;
@@ -21,7 +22,13 @@ use crate::slots::Prefetcher;
 use crate::statistics::ThreadStatistics;
 
 /// How long one task may run before the other tasks of its thread get a turn.
-pub(crate) const TIME_SLICE: Duration = Duration::from_micros(200);
+const TIME_SLICE: Duration = Duration::from_micros(200);
+/// For the first turn of a request on an overloaded loop.
+const LONG_TIME_SLICE: Duration = Duration::from_millis(5);
+
+thread_local! {
+    static CURRENT_TIME_SLICE: Cell<Duration> = const { Cell::new(TIME_SLICE) };
+}
 
 /// For each of `--threads`. Further expensive commands wait, and keep their slots locked.
 const MAX_OFFLOAD_THREADS: usize = 8;
@@ -68,6 +75,7 @@ pub(crate) struct Worker {
     pub script_turn: tokio::sync::Mutex<()>,
     /// Held while a script or library is compiled on another thread.
     pub compilation_turn: tokio::sync::Mutex<()>,
+    pub load_shedder: RefCell<LoadShedder>,
     pub prefetcher: RefCell<Prefetcher>,
     /// The commands until the next sample of keys, and the weight of that sample.
     sampling: Cell<(u32, u32)>,
@@ -96,6 +104,7 @@ impl Worker {
             script_permits: &shared.script_permits,
             script_turn: Default::default(),
             compilation_turn: Default::default(),
+            load_shedder: RefCell::default(),
             prefetcher: RefCell::default(),
             sampling: Cell::new((1, 1)),
             buffer_pool: RefCell::default(),
@@ -170,7 +179,28 @@ fn use_offload_arena() {
     selection.write(*arena).expect("the arena exists");
 }
 
-/// Divides a long computation into turns of [`TIME_SLICE`].
+#[inline]
+pub(crate) fn get_time_slice() -> Duration {
+    CURRENT_TIME_SLICE.get()
+}
+
+/// The calling thread's time slice is [`LONG_TIME_SLICE`] until this is dropped.
+pub(crate) struct LongTimeSlice(());
+
+impl LongTimeSlice {
+    pub fn start() -> Self {
+        CURRENT_TIME_SLICE.set(LONG_TIME_SLICE);
+        Self(())
+    }
+}
+
+impl Drop for LongTimeSlice {
+    fn drop(&mut self) {
+        CURRENT_TIME_SLICE.set(TIME_SLICE);
+    }
+}
+
+/// Divides a long computation into turns of [`get_time_slice`].
 pub(crate) struct TimeSlice {
     start: Instant,
 }
@@ -181,7 +211,7 @@ impl TimeSlice {
     }
 
     pub fn is_exhausted(&self) -> bool {
-        self.start.elapsed() >= TIME_SLICE
+        self.start.elapsed() >= get_time_slice()
     }
 
     pub async fn yield_if_exhausted(&mut self) {

@@ -11,6 +11,7 @@
 
 mod host;
 mod order;
+mod overload;
 mod profile;
 mod refusal;
 mod reload;
@@ -23,6 +24,7 @@ pub use tercet_commands::Refusal;
 
 pub use self::host::{ConnectionState, Host};
 pub use self::order::*;
+pub use self::overload::{Admission, LoadShedder, QueuedInput};
 pub use self::profile::*;
 pub(crate) use self::refusal::RefusalContext;
 pub use self::refusal::{RefusedRequest, RequestHistory};

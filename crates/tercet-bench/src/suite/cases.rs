@@ -46,8 +46,8 @@ pub(super) const POPULATION_CASES: &[Case] = &[
 /// In each case, one request or pipeline for every connection takes longer than the clients' timeout.
 #[rustfmt::skip]
 pub(super) const OVERLOAD_CASES: &[Case] = &[
-    ("commands", ALONE, "--connections 15000"),
-    ("pipelines", ALONE, "--connections 6000 --pipeline 16"),
+    ("commands", ALONE, "--connections 10000"),
+    ("pipelines", ALONE, "--connections 5000 --pipeline 16"),
     ("scripts", ALONE, "--connections 1000 --command 'EVALSHA \"for i = 1, 1e5 do end return 1\" 1 key:<key> => 1'"),
     ("large-writes", ALONE, "--connections 1000 --keys 1000 --value-size 100000 --command 'SET key:<key> <value> => OK'"),
 ];
@@ -94,6 +94,17 @@ pub(super) const TAKEOVER_CASES: &[Case] = &[
     ("memory-limit", ALONE, "--fault kill:zone-a@2s --duration 30s --leaderboard-members 100000 --env TERCET_MAX_MEMORY=346MB"),
 ];
 
+macro_rules! with_slow_onset {
+    ($fault:literal) => {
+        concat!(
+            "--players 500000 --leaderboard-members 500000 --rate 100000 --connections 3000 \
+             --threads 4 --wait-for-successors --duration 20s --fault ",
+            $fault,
+            ":zone-a@1s"
+        )
+    };
+}
+
 #[rustfmt::skip]
 pub(super) const LATENCY_CASES: &[Case] = &[
     ("healthy", ALONE, ""),
@@ -113,6 +124,8 @@ pub(super) const LATENCY_CASES: &[Case] = &[
         --phase lossy-onset@140s --fault lossy-delay:zone-a@140s+40s --phase lossy@143s --phase return@180s \
         --phase flapping@260s --fault delay:zone-a@260s+3s --fault delay:zone-a@266s+3s --fault delay:zone-a@272s+3s \
         --fault delay:zone-a@278s+3s --fault delay:zone-a@284s+3s --fault delay:zone-a@290s+3s"),
+    ("slow-onset", ALONE, with_slow_onset!("delay")),
+    ("lossy-onset", ALONE, with_slow_onset!("lossy-delay")),
     ("background", ALONE, "--phase none@0s \
         --phase mass-expiry@40s --background '--start 40s --duration 40s --rate 50000 --pipeline 16 --command \"SET expiring:<sequence> 1 PXAT <deadline>\"' \
         --phase large-delete@110s --background '--start 110s --duration 2s --rate 10 --keys 1 --members 5000000 --setup \"ZADD large [ <integer> user<member> ]\" --command \"DEL large\"' \

@@ -30,6 +30,7 @@ thread_local! {
     static IS_SATURATED: Cell<bool> = const { Cell::new(false) };
     /// The sum of the times at which the thread woke, less those at which it went to sleep.
     static IDLE_NS: Cell<u64> = const { Cell::new(0) };
+    static HAS_SLEPT: Cell<bool> = const { Cell::new(false) };
     /// When `IDLE_NS` was last reset.
     static REPORT_TIME: Cell<Time> = Cell::new(Time(read_monotonic_ns()));
 }
@@ -39,6 +40,12 @@ thread_local! {
 pub(crate) fn record_backlog(has_backlog: bool) {
     HAS_BACKLOG.set(has_backlog);
     IS_SATURATED.set(IS_SATURATED.get() && has_backlog);
+}
+
+/// Whether the calling event loop has run out of tasks since the last call.
+#[inline]
+pub(crate) fn take_has_slept() -> bool {
+    HAS_SLEPT.take()
 }
 
 /// The number of loops of a node on which up to `thread_count` serve clients.
@@ -156,7 +163,10 @@ fn spawn_event_loop(index: usize) -> io::Result<Handle> {
         // By default, a task that another thread has woken waits for 31 local ones.
         builder
             .global_queue_interval(2)
-            .on_thread_park(|| IDLE_NS.set(IDLE_NS.get().wrapping_sub(read_monotonic_ns())))
+            .on_thread_park(|| {
+                HAS_SLEPT.set(true);
+                IDLE_NS.set(IDLE_NS.get().wrapping_sub(read_monotonic_ns()));
+            })
             .on_thread_unpark(|| IDLE_NS.set(IDLE_NS.get().wrapping_add(read_monotonic_ns())));
     })
 }

@@ -7,6 +7,7 @@ use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
 use std::time::Duration;
 
 use rustix::event::epoll::EventFlags;
+use tercet_pipeline::Admission;
 use tokio::time::timeout;
 
 use super::ConnectionCountGuard;
@@ -39,6 +40,8 @@ pub(super) struct Connection<S = Session> {
     pub has_sent_output: bool,
     /// No output has followed the latest input.
     has_unacknowledged_input: bool,
+    /// That of the current turn's input.
+    admission: Admission,
     _count_guard: ConnectionCountGuard,
 }
 
@@ -49,6 +52,7 @@ impl<S> Connection<S> {
             session: convert(self.session),
             has_sent_output: self.has_sent_output,
             has_unacknowledged_input: self.has_unacknowledged_input,
+            admission: self.admission,
             _count_guard: self._count_guard,
         }
     }
@@ -61,6 +65,7 @@ impl Connection {
             session,
             has_sent_output: false,
             has_unacknowledged_input: false,
+            admission: Admission::Execute,
             _count_guard: count_guard,
         }
     }
@@ -104,6 +109,17 @@ impl Connection {
         Ok(length.unwrap_or(0))
     }
 
+    /// Decides whether `input` executes, and if so prefetches for it. Returns whether the prefetcher is full.
+    #[inline]
+    pub fn scan_input(&mut self, input: &[u8]) -> bool {
+        let Self { transport, session, admission, .. } = self;
+        *admission = match input {
+            [] => Admission::Execute,
+            _ => session.admit_input(transport.measure_queue_delay(), transport.is_drained()),
+        };
+        matches!(admission, Admission::Execute | Admission::Complete) && session.scan_input(input)
+    }
+
     #[inline]
     pub fn finish_turn(&mut self, input: &[u8]) -> io::Result<TurnEnd> {
         let turn_end = self.execute_and_send(input);
@@ -114,11 +130,8 @@ impl Connection {
     #[inline]
     fn execute_and_send(&mut self, input: &[u8]) -> io::Result<TurnEnd> {
         let session = &mut self.session;
-        if !input.is_empty() {
-            self.has_unacknowledged_input = true;
-            session.queue_delay = self.transport.measure_queue_delay();
-        }
-        session.advance(input);
+        self.has_unacknowledged_input |= !input.is_empty();
+        session.advance_or_shed(input, self.admission);
         session.update_request_timer(input.len());
         // With Nagle's algorithm, the rest of a pipeline waits for the acknowledgement of its start.
         if self.has_unacknowledged_input && session.is_pipeline_end_awaited() {

@@ -4,6 +4,8 @@
 //! round. An acknowledgement from storage, and the replies that it releases, therefore never queue
 //! behind all ready connections. `journal/performance-reactor.md` has the measurements.
 
+mod deferral;
+
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
@@ -17,6 +19,7 @@ use rustix::buffer::spare_capacity;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use slab::Slab;
+use tercet_log::Time;
 use tercet_prefetch::PrefetchQueue;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc;
@@ -26,7 +29,7 @@ use super::connection::{Connection, TurnEnd};
 use super::wake_queue::{WakeQueue, WakeTarget};
 use super::{IncomingClient, Reactors};
 use crate::event_loops::{Affinity, record_backlog};
-use crate::replication::{BatchScheduler, NextRound};
+use crate::replication::{BatchScheduler, NextRound, read_time};
 use crate::session::Session;
 use crate::worker::{TimeSlice, Worker};
 
@@ -51,7 +54,7 @@ enum Queue {
     /// Connections with a readiness event, or with more to do after a turn.
     Ready,
     /// Connections that the client has closed. Each round serves one, because closing a socket takes
-    /// as long as a request, and thousands can end at once.
+    /// as long as a request, and thousands can end at once. In an overload also those that it will close.
     HungUp,
 }
 
@@ -61,6 +64,8 @@ struct Entry {
     events: EventFlags,
     /// Indexed by [`Queue`].
     is_queued: [bool; 3],
+    /// The round that last put it in [`Queue::Ready`].
+    ready_time: Time,
     coalescing_deadline: Option<Instant>,
     affinity: Affinity,
     wake_target: WakeTarget,
@@ -85,8 +90,15 @@ pub(super) struct Reactor {
     read_buffer: Box<[u8]>,
     /// Oldest first. An element is stale unless its entry has the same deadline.
     coalescing_deadlines: VecDeque<(Instant, usize)>,
+    /// Connections whose input an overloaded loop has [left unread](deferral), oldest first. An element
+    /// is stale unless its entry has the same `ready_time`.
+    deferred_connections: VecDeque<(Time, usize)>,
     timer: Pin<Box<Sleep>>,
     is_sleeping: bool,
+    is_overloaded: bool,
+    round_time: Time,
+    /// Until then, an overloaded loop starts no request while a script is running.
+    script_time_end: Time,
     batch_scheduler: BatchScheduler,
 }
 
@@ -113,8 +125,12 @@ impl Reactor {
             group: Vec::new(),
             read_buffer: vec![0; MAX_GROUP_BYTES + MAX_READ_BYTES].into(),
             coalescing_deadlines: VecDeque::new(),
+            deferred_connections: VecDeque::new(),
             timer: Box::pin(sleep(Duration::ZERO)),
             is_sleeping: false,
+            is_overloaded: false,
+            round_time: read_time(),
+            script_time_end: Time(0),
             batch_scheduler: worker.node.ownership.replicator.create_batch_scheduler(),
         }
     }
@@ -130,6 +146,8 @@ impl Reactor {
 
     /// Gives each queue one time slice. Ready if there is more to do.
     fn poll_round(&mut self, context: &mut Context) -> Poll<()> {
+        self.round_time = read_time();
+        self.start_shedder_round();
         let has_more_input = self.add_connections(context) | self.collect_events(context);
         self.reactors.event_loops.report_load(self.worker.thread_index);
         let now = Instant::now();
@@ -144,12 +162,17 @@ impl Reactor {
         let coalescing_deadline =
             now + self.batch_scheduler.estimate_commit_delay() + COALESCING_TIMEOUT;
         self.batch_scheduler.start_round(self.is_sleeping);
-        self.serve_queue(Queue::Woken, coalescing_deadline);
-        self.serve_queue(Queue::Ready, coalescing_deadline);
-        self.serve_queue(Queue::HungUp, coalescing_deadline);
+        if self.is_overloaded || !self.deferred_connections.is_empty() {
+            self.serve_overloaded_round(context, coalescing_deadline);
+        } else {
+            self.serve_queue(Queue::Woken, coalescing_deadline);
+            self.serve_queue(Queue::Ready, coalescing_deadline);
+            self.serve_queue(Queue::HungUp, coalescing_deadline);
+        }
         record_backlog(has_more_input || !self.queues[Queue::Ready as usize].is_empty());
         let next_round = self.batch_scheduler.finish_round(is_idle);
         self.is_sleeping = !has_more_input
+            && self.deferred_connections.is_empty()
             && self.queues.iter().all(VecDeque::is_empty)
             && self.poll_timer(context, next_round, now).is_pending()
             && self.wake_queue.register_reactor(context.waker());
@@ -188,6 +211,7 @@ impl Reactor {
             phase: Phase::Open(Box::new(connection)),
             events,
             is_queued: [false; 3],
+            ready_time: self.round_time,
             coalescing_deadline: None,
             affinity,
             wake_target,
@@ -205,7 +229,8 @@ impl Reactor {
     fn collect_events(&mut self, context: &mut Context) -> bool {
         // Collecting an event loads the socket into the cache, so its turn should follow soon.
         let queued_count = self.queues[Queue::Ready as usize].len();
-        if queued_count >= MAX_EVENT_COUNT && !self.has_yielded_connections() {
+        if queued_count >= MAX_EVENT_COUNT && !self.is_overloaded && !self.has_yielded_connections()
+        {
             return true;
         }
         while let Poll::Ready(readiness) = self.epoll.poll_read_ready(context) {
@@ -218,8 +243,15 @@ impl Reactor {
             for position in 0..self.events.len() {
                 let epoll::Event { flags, data, .. } = self.events[position];
                 if let Some(entry) = self.entries.get_mut(data.u64() as usize) {
-                    entry.events |= flags;
                     let has_hung_up = flags.contains(EventFlags::RDHUP);
+                    if has_hung_up
+                        && self.is_overloaded
+                        && entry.events.contains(EventFlags::IN)
+                        && let Phase::Open(connection) = &mut entry.phase
+                    {
+                        connection.session.report_abandoned_input();
+                    }
+                    entry.events |= flags;
                     let queue = if has_hung_up { Queue::HungUp } else { Queue::Ready };
                     self.schedule(data.u64() as usize, queue);
                 }
@@ -245,6 +277,9 @@ impl Reactor {
             && !std::mem::replace(&mut entry.is_queued[queue as usize], true)
         {
             self.queues[queue as usize].push_back(index);
+            if queue == Queue::Ready {
+                entry.ready_time = self.round_time;
+            }
         }
     }
 
@@ -292,7 +327,7 @@ impl Reactor {
             let events = std::mem::replace(&mut entry.events, EventFlags::empty());
             match connection.receive_input(events, buffer) {
                 Ok(length) => {
-                    let is_prefetcher_full = connection.session.scan_input(&buffer[..length]);
+                    let is_prefetcher_full = connection.scan_input(&buffer[..length]);
                     self.group.push((index, offset..offset + length));
                     offset += length;
                     if is_prefetcher_full || offset > MAX_GROUP_BYTES {

@@ -118,6 +118,15 @@ impl Transport {
             || self.tls.as_ref().is_some_and(|tls| !tls.wants_read())
     }
 
+    /// Whether the last [`Self::receive`] has returned all input that had arrived.
+    #[inline]
+    pub fn is_drained(&self) -> bool {
+        // TLS reads nothing more once the client has closed.
+        let is_closed = self.socket.readiness.intersects(CLOSE_EVENTS);
+        !self.socket.readiness.contains(EventFlags::IN)
+            && self.tls.as_ref().is_none_or(|tls| tls.wants_read() || is_closed)
+    }
+
     /// Returns `None` if there is no input now, and a length of 0 at its end.
     #[inline]
     pub fn receive(&mut self, buffer: &mut [u8]) -> io::Result<Option<usize>> {

@@ -27,6 +27,7 @@ mod request_timer;
 mod reroute;
 mod retry_window;
 mod self_redirect;
+mod shedding;
 mod state;
 mod transfer;
 
@@ -59,7 +60,7 @@ use crate::owned_command::{OwnedCommand, SharedInput};
 use crate::replication::{ClockReading, read_clocks, read_time};
 use crate::residency::KeyFetch;
 use crate::statistics::Total;
-use crate::worker::{TIME_SLICE, Worker};
+use crate::worker::{Worker, get_time_slice};
 
 /// While a command waits, input is read up to this size, so that its refusal covers that input.
 const READ_AHEAD_BYTES: usize = 1 << 20;
@@ -100,6 +101,8 @@ pub(crate) struct Session<
     replies: ReplyQueue<W>,
     memory_account: Arc<MemoryAccount>,
     sent_bytes: u64,
+    /// When output was last sent, or the connection was accepted.
+    output_time: Time,
     parser: RequestParser,
     /// Input that was not executed in the turn that read it.
     input: Vec<u8>,
@@ -110,7 +113,7 @@ pub(crate) struct Session<
     fetched_length: usize,
     /// A clock reading taken after all of `input` arrived.
     arrival: ClockReading,
-    /// For how long the last input had been in the socket at `arrival`. The driver sets it.
+    /// For how long the last input had been in the socket at `arrival`.
     pub queue_delay: Duration,
     request_timer: Option<RequestTimer>,
     /// The length of the input that has arrived after the state's `earlier_arrival`.
@@ -124,6 +127,7 @@ pub(crate) struct Session<
     /// The time of the last wake-up that [`Self::schedule_read_ahead`] has scheduled.
     read_ahead_time: Time,
     has_read_all_input: bool,
+    is_hangup_reported: bool,
 }
 
 impl Session {
@@ -157,6 +161,7 @@ impl Session {
             awaited_fetch: None,
             replies: ReplyQueue::new(worker),
             sent_bytes: 0,
+            output_time: read_time(),
             input: Vec::new(),
             input_offset: 0,
             scanned_length: 0,
@@ -167,6 +172,7 @@ impl Session {
             wait_start: None,
             read_ahead_time: Time(0),
             has_read_all_input: false,
+            is_hangup_reported: false,
         }
     }
 
@@ -305,7 +311,7 @@ impl Session {
             if self.client.is_close_requested()
                 || self.replies.is_full()
                 || self.replies.is_batch_full()
-                || batch.command_start - start >= TIME_SLICE
+                || batch.command_start - start >= get_time_slice()
                 || (!state.is_authenticated && is_unauthenticated_output_full(&self.replies))
             {
                 break BatchEnd::Interrupted;
@@ -372,6 +378,9 @@ impl Session {
                     if input.len() - offset - length < self.later_input_length {
                         (state.earlier_arrival, self.later_input_length) = (self.arrival, 0);
                     }
+                    state.is_single_request = length == input.len()
+                        && !self.is_inside_pipeline
+                        && self.replies.is_empty();
                     state.operation_scope = state.find_scope(command.spec, command.slot);
                     let is_read = command.spec.is_pure_read()
                         && matches!(command.spec.handler, Handler::Data(_));
@@ -580,6 +589,7 @@ impl Session {
         self.worker.statistics.add(Total::Writes, 1);
         self.worker.statistics.add(Total::OutputBytes, length);
         self.sent_bytes += length as u64;
+        self.output_time = read_time();
         self.client.activity.transferred_bytes.add(length as u64);
         self.replies.consume_output(length);
         self.client.activity.output_bytes.set(self.replies.get_unsent_length() as u64);

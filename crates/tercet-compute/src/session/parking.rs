@@ -72,10 +72,16 @@ impl SessionState {
                 let result = node.running_scripts.check_busy(Some(slot), threshold);
                 result.map_err(|error| self.refuse_slot(slot, error))?;
             }
+            if obstacle == SlotObstacle::Congested {
+                self.check_congested_wait(slot)?;
+            }
             let (pipeline, host) = self.borrow_pipeline();
             let (reason, interval) =
                 pipeline.decide_wait(&host, &mut wait, slot, obstacle, read_time())?;
             wait_for_wakeup(interval).await;
+            if reason == WaitReason::Congestion {
+                self.report_congested_wait();
+            }
             self.finish_wait(reason)?;
         }
     }

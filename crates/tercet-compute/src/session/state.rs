@@ -77,6 +77,8 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub memory_account: Arc<MemoryAccount>,
     /// Set if the operation stopped before any write, and can start over once this is reserved.
     pub awaited_reply_bytes: Option<usize>,
+    /// The current operation is the connection's only request.
+    pub(super) is_single_request: bool,
     /// Covers the current operation's results, until its record has committed.
     pub working_memory: Option<Reservation>,
     /// When the current command was dispatched, an earlier reply was waiting for a commit.
@@ -115,6 +117,7 @@ impl SessionState {
                 client.clone(),
             )),
             awaited_reply_bytes: None,
+            is_single_request: false,
             working_memory: None,
             client,
             user: metadata.users.get_default().clone(),

@@ -131,12 +131,13 @@ pub(crate) enum Total {
     KeyspaceMisses,
     DelayedReads,
     OffloadedSteps,
+    ShedPipelines,
 }
 
 impl Total {
     /// Each total with its INFO field, its metric and its help text.
     #[rustfmt::skip]
-    pub const DESCRIPTIONS: [(Self, &str, &str, &str); 13] = [
+    pub const DESCRIPTIONS: [(Self, &str, &str, &str); 14] = [
         (Self::AcceptedConnections, "total_connections_received", "accepted_connections", "Client connections accepted"),
         (Self::RejectedConnections, "rejected_connections", "rejected_connections", "Connections refused at --max-clients"),
         (Self::Reads, "total_reads_processed", "socket_reads", "Reads from client sockets"),
@@ -150,6 +151,7 @@ impl Total {
         (Self::KeyspaceMisses, "keyspace_misses", "keyspace_misses", "Lookups by read commands that found no key"),
         (Self::DelayedReads, "delayed_reads", "delayed_reads", "Replies that waited for another command's commit"),
         (Self::OffloadedSteps, "offloaded_steps", "offloaded_steps", "Expensive steps of commands and scripts that left the event loop"),
+        (Self::ShedPipelines, "shed_pipelines", "shed_pipelines", "Requests or pipelines that an overloaded event loop has refused or discarded"),
     ];
 }
 
@@ -172,16 +174,20 @@ impl ThreadStatistics {
     /// Counts an encoded error reply under its code.
     #[cold]
     pub fn record_error(&self, reply: &[u8]) {
-        self.add(Total::ErrorReplies, 1);
+        self.record_errors(reply, 1);
+    }
+
+    pub fn record_errors(&self, reply: &[u8], reply_count: usize) {
+        self.add(Total::ErrorReplies, reply_count);
         let code = reply[1..].split(u8::is_ascii_whitespace).next().unwrap_or_default();
         let is_valid = (1..=MAX_ERROR_CODE_LENGTH).contains(&code.len())
             && code.iter().all(|byte| byte.is_ascii_alphanumeric() || *byte == b'_');
         let code = str::from_utf8(code).ok().filter(|_| is_valid).unwrap_or("ERR");
         let mut counts = self.error_counts.lock();
         if let Some(count) = counts.get_mut(code) {
-            *count += 1;
+            *count += reply_count as u64;
         } else if counts.len() < MAX_ERROR_CODE_COUNT || MONITORED_ERROR_CODES.contains(&code) {
-            counts.insert(code.to_owned(), 1);
+            counts.insert(code.to_owned(), reply_count as u64);
         }
     }
 }

@@ -15,6 +15,7 @@ use tercet_log::Slot;
 pub(crate) use self::executed_writes::ExecutedWrites;
 pub use self::executed_writes::PrecedingWrite;
 pub use self::pending_replies::{FailurePass, PendingReplies, PendingRequest};
+pub(crate) use self::pipeline_end::MAX_SEGMENT_GAP;
 pub use self::pipeline_end::{BufferState, PipelineEnd, TurnActions, WithheldOutput};
 pub(crate) use self::refusals::Refusals;
 

@@ -17,7 +17,7 @@ use super::{Refusals, SlotScope};
 use crate::{Host, PARK_TIMEOUT, PipelineState, SlotObstacle};
 
 /// Covers a delayed acknowledgement, or a round trip to a slow zone, of 40 ms.
-const MAX_SEGMENT_GAP: Duration = Duration::from_millis(50);
+pub const MAX_SEGMENT_GAP: Duration = Duration::from_millis(50);
 const BARRIER_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_BARRIER_DURATION: Duration = Duration::from_secs(5);
 /// A redirect or a push waits this long for a full gap.

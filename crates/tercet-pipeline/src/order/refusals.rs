@@ -163,6 +163,11 @@ impl Refusals {
         }
     }
 
+    /// Refuses all commands of a pipeline that has not started, for a `cause` that names no slot.
+    pub fn refuse_all_slots(&mut self, cause: Refusal) {
+        self.insert_cause(SlotScope::All, cause);
+    }
+
     /// Reverts [`Self::record_refusal`] for one that is not sent, and follows no other for `slot`.
     pub fn remove_refusal(&mut self, slot: Slot) {
         for scope in [SlotScope::One(slot), SlotScope::All] {

@@ -56,13 +56,15 @@ struct Connection {
     outputs: VecDeque<(Time, Output)>,
     unanswered_requests: VecDeque<Request>,
     close_time: Option<Time>,
+    /// When a busy event loop gets to the input that has arrived.
+    read_time: Option<Time>,
 }
 
 impl Connection {
     fn new(scenario: Scenario, node: NodeIndex, now: Time) -> Self {
         let (inputs, outputs, unanswered_requests) = Default::default();
         let session = Session::new(scenario, node, now);
-        Self { session, inputs, outputs, unanswered_requests, close_time: None }
+        Self { session, inputs, outputs, unanswered_requests, close_time: None, read_time: None }
     }
 }
 
@@ -168,13 +170,21 @@ impl Client {
 
     fn advance_connection(&mut self, cluster: &mut Cluster, key: ConnectionKey) {
         let (now, node, connection) = (cluster.now, key.1, self.connections.get_mut(&key).unwrap());
+        if cluster.is_overloaded
+            && connection.session.is_idle()
+            && connection.inputs.front().is_some_and(|entry| entry.0 <= now)
+        {
+            connection.read_time.get_or_insert_with(|| cluster.draw_time(150));
+        }
+        connection.read_time.take_if(|&mut time| time <= now);
         if cluster.is_paused(node) {
             let timeout_time = self.scenario.client_timeout.map(|timeout| now + timeout);
             connection.close_time = connection.close_time.or(timeout_time);
-        } else {
+        } else if connection.read_time.is_none() {
             let received =
                 std::iter::from_fn(|| connection.inputs.pop_front_if(|entry| entry.0 <= now));
-            let received = Vec::from_iter(received.map(|entry| entry.1));
+            let (arrivals, received): (Vec<_>, Vec<_>) = received.unzip();
+            connection.session.queue_delay = now.duration_since(*arrivals.last().unwrap_or(&now));
             let outputs = connection.session.run_turn(cluster, &received);
             connection.outputs.extend(outputs.into_iter().map(|output| (now + LATENCY, output)));
             connection.close_time = None;

@@ -129,6 +129,7 @@ pub struct Cluster {
     /// Each message, with the writes that had executed before it.
     pub messages: Vec<(Request, BTreeSet<RequestId>)>,
     pub loss_times: [Time; NODE_COUNT],
+    pub is_overloaded: bool,
     pub topology_version: u64,
     pub topology_time: Time,
     /// The latest version that is due to a takeover.
@@ -179,6 +180,7 @@ impl Cluster {
             slots: slots.collect(),
             messages: Vec::new(),
             loss_times: [Time(0); NODE_COUNT],
+            is_overloaded: false,
             topology_version: 0,
             topology_time: Time(0),
             takeover_version: 0,

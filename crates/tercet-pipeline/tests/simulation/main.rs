@@ -7,6 +7,7 @@ mod checker;
 mod client;
 mod cluster;
 mod library;
+mod overload;
 mod request;
 mod scenario;
 mod scripts;

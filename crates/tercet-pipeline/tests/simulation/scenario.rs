@@ -39,6 +39,7 @@ pub enum Safeguard {
     Wakeups,
     NullForWatch,
     TakeoverInTunnel,
+    QueueDelay,
 }
 
 #[derive(Clone, Copy)]
@@ -59,6 +60,8 @@ pub struct Scenario {
     /// After this time the client closes its connection to a silent node.
     pub client_timeout: Option<Duration>,
     pub publishes: bool,
+    /// While faults occur, input can wait in its socket, and the nodes shed it.
+    pub is_overloaded: bool,
     /// Whether the application may see errors.
     pub allows_errors: bool,
     pub allows_stale_refusals: bool,
@@ -82,6 +85,7 @@ impl Scenario {
             // Other libraries may share a connection, so their messages are published in any case.
             publishes: [GO_REDIS.label, JEDIS.label].contains(&library.label)
                 && !faults.contains(&Fault::Crash),
+            is_overloaded: false,
             allows_errors: true,
             allows_stale_refusals: true,
             removed_safeguard: None,
@@ -97,15 +101,19 @@ impl Scenario {
 
     fn run_client(&self, cluster: &mut Cluster, client: &mut Client) -> Result<(), Violation> {
         let (fault_end, mut fault_count) = (cluster.now + FAULT_DURATION, 0);
+        cluster.is_overloaded = self.is_overloaded;
         while cluster.now < fault_end {
-            if fault_count < self.max_fault_count && cluster.generator.random_ratio(1, 300) {
-                let fault = *self.faults.choose(&mut cluster.generator).unwrap();
+            if fault_count < self.max_fault_count
+                && cluster.generator.random_ratio(1, 300)
+                && let Some(&fault) = self.faults.choose(&mut cluster.generator)
+            {
                 cluster.start_fault(fault);
                 fault_count += 1;
             }
             cluster.advance();
             client.advance(cluster, true);
         }
+        cluster.is_overloaded = false;
         let (mut start, mut may_start) = (client.finished_calls.len(), true);
         while may_start || !client.is_idle() {
             if cluster.now > fault_end + RECOVERY_TIMEOUT {

@@ -27,6 +27,7 @@ mod map_reload;
 mod memory_pressure;
 mod message_order;
 mod metadata_changes;
+mod overload;
 mod owner_change;
 mod pipeline_end;
 mod protocol;

@@ -2,7 +2,7 @@
 
 use tercet_bench::experiment::{Experiment, System};
 use tercet_bench::report::Report;
-use tercet_testkit::{KnownLimits, expect_known_failure};
+use tercet_testkit::KnownLimits;
 
 fn run_game(extra_flags: &str) -> Report {
     let flags = format!(
@@ -12,10 +12,6 @@ fn run_game(extra_flags: &str) -> Report {
     let report = Experiment::parse_flags(&flags).unwrap().run(System::Tercet).unwrap().remove(0);
     assert!(report.summary.success_count > 0 && report.summary.wrong_answer_count == 0);
     report
-}
-
-fn check_latency(name: &str, latency_ms: f64, limit_ms: f64) -> Result<(), String> {
-    if latency_ms < limit_ms { Ok(()) } else { Err(format!("{name} is {latency_ms} ms")) }
 }
 
 /// The round trip is far above the delays of a busy machine. Writes and quorum reads show that it applies.
@@ -44,12 +40,6 @@ fn read_p99_is_below_a_millisecond() {
     let report = run_game("--zone-round-trip 1ms");
     KnownLimits { target: 1.0, hard_limit: 250.0 }
         .check_value("read p99 in ms", report.summary.read.p99_ms);
-}
-
-#[test]
-fn slow_zone_does_not_delay_writes_in_its_first_seconds() {
-    let report = run_game("--fault delay:zone-a@1s");
-    expect_known_failure(check_latency("write p99", report.summary.write.p99_ms, 10.0));
 }
 
 /// Reads wait for another zone too, so they queue for the connections to the slow zone's node.

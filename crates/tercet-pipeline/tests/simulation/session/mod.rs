@@ -5,9 +5,11 @@ mod dispatch;
 mod forward;
 mod host;
 mod replies;
+mod shedding;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use tercet_log::Time;
 use tercet_pipeline::{PendingReplies, PipelineEnd, PipelineState, WatchHistory};
@@ -43,6 +45,9 @@ pub struct Session {
     sent_count: u64,
     wakeup_times: BTreeSet<Time>,
     is_closing: bool,
+    /// That of the next turn's input.
+    pub queue_delay: Duration,
+    output_time: Time,
 }
 
 impl Session {
@@ -71,6 +76,8 @@ impl Session {
             sent_count: 0,
             wakeup_times: BTreeSet::new(),
             is_closing: false,
+            queue_delay: Duration::ZERO,
+            output_time: now,
         }
     }
 
@@ -97,6 +104,7 @@ impl Session {
         }
         let is_read_forced = self.operation.is_some() || self.pipeline_end.is_awaited();
         self.pipeline_end.record_read(is_read_forced.then_some(now));
+        let is_shed = self.try_shed_input(cluster, received);
         if !received.is_empty() {
             self.arrival = now;
             if self.operation.is_none() {
@@ -111,13 +119,18 @@ impl Session {
         }
         self.poll_operation(cluster);
         self.execute_batch(cluster);
+        if is_shed && !self.has_input() && self.operation.is_none() {
+            self.pipeline.finish_shedding(received.len());
+        }
         self.release_replies(cluster);
         self.apply_failed_replies(cluster);
         let withheld_output = self.finish_turn(cluster);
         if self.input.is_empty() && self.operation.is_none() {
             self.pipeline.handle_input_drained();
         }
-        self.take_outputs(cluster, withheld_output)
+        let outputs = self.take_outputs(cluster, withheld_output);
+        self.output_time = if outputs.is_empty() { self.output_time } else { now };
+        outputs
     }
 
     fn execute_batch(&mut self, cluster: &mut Cluster) {

@@ -1,0 +1,110 @@
+//! The round of an overloaded event loop.
+//!
+//! Even a refusal costs a read and a write, so thousands of connections could occupy the loop with
+//! refusals alone. A connection whose input has waited too long is therefore *deferred*, which costs
+//! nothing, and deferred connections get only a share of the loop's time.
+
+use std::task::Context;
+
+use tercet_log::Time;
+use tokio::time::Instant;
+
+use super::{Phase, Queue, Reactor};
+use crate::event_loops::take_has_slept;
+use crate::replication::read_time;
+
+impl Reactor {
+    #[inline]
+    pub(super) fn start_shedder_round(&mut self) {
+        let mut shedder = self.worker.load_shedder.borrow_mut();
+        shedder.start_round(take_has_slept(), self.round_time);
+        let client_timeout = shedder.get_client_timeout();
+        match (std::mem::replace(&mut self.is_overloaded, client_timeout.is_some()), client_timeout)
+        {
+            (false, Some(client_timeout)) => tracing::warn!(?client_timeout, "shedding load"),
+            (true, None) => tracing::info!("stopped shedding load"),
+            _ => {}
+        }
+    }
+
+    /// Replaces the turns of an ordinary round.
+    #[cold]
+    pub(super) fn serve_overloaded_round(
+        &mut self,
+        context: &mut Context,
+        coalescing_deadline: Instant,
+    ) {
+        // An event's wait counts from its collection.
+        while self.is_overloaded && self.collect_events(context) {}
+        // Only requests that have not started can be shed, so all waiting must be theirs.
+        while !self.is_queue_empty(Queue::Woken) {
+            self.serve_queue(Queue::Woken, coalescing_deadline);
+        }
+        self.defer_connections();
+        if self.is_queue_empty(Queue::Ready) && self.find_deferred_time().is_some() {
+            self.resume_deferred_connection(Queue::Ready);
+        }
+        // Scripts that have yielded hold their slots, so they get as much time as the long first turns.
+        if self.round_time >= self.script_time_end || self.worker.script_turn.try_lock().is_ok() {
+            let start_time = read_time();
+            self.serve_queue(Queue::Ready, coalescing_deadline);
+            let end_time = read_time();
+            self.script_time_end = end_time + end_time.duration_since(start_time);
+        }
+        let shedder = &self.worker.load_shedder;
+        while shedder.borrow().has_time_for_shedding() {
+            let start_time = read_time();
+            if self.find_deferred_time().is_some_and(|time| shedder.borrow().must_refuse(time)) {
+                self.resume_deferred_connection(Queue::Woken);
+                self.serve_queue(Queue::Woken, coalescing_deadline);
+            } else if !self.is_queue_empty(Queue::HungUp) {
+                self.serve_queue(Queue::HungUp, coalescing_deadline);
+            } else {
+                break;
+            }
+            shedder.borrow_mut().charge_shedding(read_time().duration_since(start_time));
+        }
+        self.serve_queue(Queue::HungUp, coalescing_deadline);
+    }
+
+    fn is_queue_empty(&self, queue: Queue) -> bool {
+        self.queues[queue as usize].is_empty()
+    }
+
+    /// Removes the first connections of [`Queue::Ready`], as long as their replies would be late.
+    fn defer_connections(&mut self) {
+        while let Some(&index) = self.queues[Queue::Ready as usize].front()
+            && let Some(entry) = self.entries.get_mut(index)
+            && self.worker.load_shedder.borrow().must_defer(entry.ready_time)
+            && let Phase::Open(connection) = &mut entry.phase
+            && connection.session.may_shed()
+        {
+            self.queues[Queue::Ready as usize].pop_front();
+            self.prefetched_counts[Queue::Ready as usize] = 0;
+            entry.is_queued[Queue::Ready as usize] = false;
+            self.deferred_connections.push_back((entry.ready_time, index));
+        }
+    }
+
+    /// Returns the `ready_time` of the oldest deferred connection that a refusal would reach in time.
+    fn find_deferred_time(&mut self) -> Option<Time> {
+        loop {
+            let &(time, index) = self.deferred_connections.front()?;
+            let entry = self.entries.get(index).filter(|entry| entry.ready_time == time);
+            if entry.is_none() {
+                self.deferred_connections.pop_front();
+            } else if entry.is_some_and(|entry| entry.is_queued[Queue::HungUp as usize])
+                || self.worker.load_shedder.borrow().is_refusal_late(time)
+            {
+                self.resume_deferred_connection(Queue::HungUp);
+            } else {
+                return Some(time);
+            }
+        }
+    }
+
+    fn resume_deferred_connection(&mut self, queue: Queue) {
+        let (_, index) = self.deferred_connections.pop_front().expect("a connection is deferred");
+        self.schedule(index, queue);
+    }
+}

@@ -1,0 +1,151 @@
+//! Asks the event loop's [`LoadShedder`](tercet_pipeline::LoadShedder) whether a request executes.
+
+use std::time::Duration;
+
+use tercet_commands::{CommandError, CommandResult, Handler, Refusal, resolve_command};
+use tercet_log::{Slot, Time};
+use tercet_pipeline::{Admission, QueuedInput};
+use tercet_resp::RequestParser;
+
+use super::parking::abandon_requests;
+use super::{Session, SessionState};
+use crate::replication::read_time;
+use crate::statistics::Total;
+use crate::worker::LongTimeSlice;
+
+impl Session {
+    /// Call for each read of a client's socket. `is_drained` says that no input follows it.
+    #[inline]
+    pub fn admit_input(&mut self, queue_delay: Duration, is_drained: bool) -> Admission {
+        self.queue_delay = queue_delay;
+        self.worker.load_shedder.borrow_mut().admit_input(QueuedInput {
+            queue_delay,
+            output_time: self.output_time,
+            is_whole_backlog: is_drained && self.input.is_empty() && self.is_idle(),
+            is_closed: self.client.has_hung_up(),
+        })
+    }
+
+    /// [`Self::advance`] with the result of [`Self::admit_input`].
+    #[inline]
+    pub fn advance_or_shed(&mut self, received: &[u8], admission: Admission) {
+        if self.client.has_hung_up() {
+            self.report_abandonment();
+        }
+        match admission {
+            Admission::Execute => self.advance(received),
+            Admission::Refuse if self.try_refuse_input(received) => {}
+            Admission::Discard => {
+                self.worker.statistics.add(Total::ShedPipelines, 1);
+                abandon_requests(self.worker.node, &self.client);
+                self.advance(received);
+            }
+            Admission::Complete | Admission::Refuse => {
+                // A connection that is never shed must not get more of the loop than the others.
+                let _guard = self.may_shed().then(LongTimeSlice::start);
+                self.advance(received);
+            }
+        }
+    }
+
+    /// Whether the input in the socket could be refused.
+    pub fn may_shed(&mut self) -> bool {
+        let is_idle = self.input.is_empty() && self.is_idle();
+        self.state.as_mut().filter(|state| is_idle && state.is_authenticated).is_some_and(|state| {
+            let (pipeline, host) = state.borrow_pipeline();
+            pipeline.may_shed(&host)
+        })
+    }
+
+    /// Call if the client has closed a connection whose input is waiting for its turn. That turn may
+    /// come much later, and would overestimate the client's timeout.
+    pub fn report_abandoned_input(&mut self) {
+        if !std::mem::replace(&mut self.is_hangup_reported, true) {
+            self.worker.load_shedder.borrow_mut().record_abandonment(self.output_time);
+        }
+    }
+
+    #[cold]
+    fn report_abandonment(&mut self) {
+        let is_executing = !self.input.is_empty()
+            || self.operation.is_some()
+            || self.replies.has_pending_commits();
+        if !std::mem::replace(&mut self.is_hangup_reported, true)
+            && is_executing
+            && !self.client.is_blocked()
+        {
+            let delay_ns = self.queue_delay.as_nanos() as u64;
+            let send_time =
+                Time(self.arrival.monotonic.0.saturating_sub(delay_ns)).max(self.output_time);
+            self.worker.load_shedder.borrow_mut().record_abandonment(send_time);
+        }
+    }
+
+    fn try_refuse_input(&mut self, received: &[u8]) -> bool {
+        let state = self.state.as_mut().expect("the session is idle");
+        let is_authenticated = state.is_authenticated;
+        let (pipeline, host) = state.borrow_pipeline();
+        let Some(error) = is_authenticated.then(|| pipeline.try_start_shedding(&host)).flatten()
+        else {
+            return false;
+        };
+        self.worker.statistics.add(Total::ShedPipelines, 1);
+        let length = self.refuse_keyed_commands(received, &error);
+        self.advance(&received[length..]);
+        if let Some(state) = self.state.as_mut().filter(|_| self.input.is_empty()) {
+            state.pipeline.finish_shedding(received.len());
+        }
+        true
+    }
+
+    /// Answers the leading commands that have keys with `error`, and returns their length. Their dispatch
+    /// would give the same reply, at several times the cost.
+    fn refuse_keyed_commands(&mut self, input: &[u8], error: &CommandError) -> usize {
+        let (reply, statistics) = (format!("-{error}\r\n"), self.worker.statistics);
+        let protocol = self.state.as_ref().expect("the session is idle").protocol;
+        let (mut parser, mut length, mut count) = (RequestParser::default(), 0, 0);
+        while let Ok(Some(request)) = parser.parse(&input[length..])
+            && !request.arguments.is_empty()
+            && let Ok(spec) = resolve_command(&request.arguments)
+            && matches!(spec.handler, Handler::Data(_))
+            && spec.get_keys(&request.arguments).next().is_some()
+        {
+            let offset = self.replies.get_offset();
+            self.replies.get_writer(protocol).write_raw(reply.as_bytes());
+            self.replies.finish_reply(offset, None, false);
+            statistics.commands[spec.index].rejection_count.add(1);
+            (length, count) = (length + request.length, count + 1);
+        }
+        if count > 0 {
+            statistics.record_errors(reply.as_bytes(), count);
+            self.record_arrival(&input[..length]);
+        }
+        length
+    }
+}
+
+impl SessionState {
+    /// Call each time that the uncommitted writes of others keep `slot` from admitting a write.
+    pub(super) fn check_congested_wait(&mut self, slot: Slot) -> CommandResult {
+        let waiting_time = read_time().duration_since(self.start_time);
+        let mut shedder = self.worker.load_shedder.borrow_mut();
+        let (is_single_request, statistics) = (self.is_single_request, self.worker.statistics);
+        let (pipeline, host) = self.borrow_pipeline();
+        if !(is_single_request
+            && pipeline.may_shed(&host)
+            && shedder.must_refuse_write(waiting_time))
+        {
+            return Ok(());
+        }
+        statistics.add(Total::ShedPipelines, 1);
+        Err(self.refuse_slot(slot, Refusal::Overloaded.into()))
+    }
+
+    /// Call after each such wait.
+    pub(super) fn report_congested_wait(&self) {
+        if self.client.has_hung_up() {
+            let waiting_time = read_time().duration_since(self.start_time);
+            self.worker.load_shedder.borrow_mut().record_client_timeout(waiting_time);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! An event loop sheds requests once its clients give up on them, and not before.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
+
+use tercet_resp::{Value, encode_request};
+use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, wait_until};
+
+use crate::support::{Client, configure_single_node};
+
+/// One pipeline of each takes the node about a second.
+const CLIENT_COUNT: usize = 400;
+const SLOW_SCRIPT: &str = "for i = 1, 6e5 do end";
+const CLIENT_TIMEOUT: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+struct Counts {
+    executed: AtomicUsize,
+    refused: AtomicUsize,
+}
+
+/// The pipelines of one client by their outcome.
+#[derive(Default)]
+struct History {
+    executed: Vec<usize>,
+    refused: Vec<usize>,
+}
+
+/// Each pipeline appends its number to a list twice, the second time in a transaction.
+fn send_pipeline(connection: &mut Connection, key: &str, number: usize) -> Option<Vec<Value>> {
+    let (push, mut pipeline) = (["RPUSH", key, &number.to_string()], Vec::new());
+    for request in [&push[..], &["EVAL", SLOW_SCRIPT, "1", key], &["MULTI"], &push, &["EXEC"]] {
+        encode_request(&mut pipeline, request);
+    }
+    connection.send_raw(&pipeline).ok()?;
+    (0..5).map(|_| connection.receive().ok()).collect()
+}
+
+fn run_client(
+    address: &str,
+    key: &str,
+    timeout: Duration,
+    counts: &Counts,
+    is_stopped: &AtomicBool,
+) -> History {
+    let (mut history, mut connection) = (History::default(), None);
+    for number in (0..).take_while(|_| !is_stopped.load(Relaxed)) {
+        let mut open_connection =
+            connection.take().unwrap_or_else(|| Connection::open(address).unwrap());
+        open_connection.set_timeout(timeout);
+        let Some(replies) = send_pipeline(&mut open_connection, key, number) else { continue };
+        connection = Some(open_connection);
+        let errors = Vec::from_iter(replies.iter().filter_map(Value::as_error));
+        if errors.first() == Some(&"TRYAGAIN The node is overloaded") {
+            assert_eq!(errors.len(), 4, "a refused pipeline has the replies {replies:?}");
+            history.refused.push(number);
+            counts.refused.fetch_add(1, Relaxed);
+        } else if errors.is_empty() {
+            history.executed.push(number);
+            counts.executed.fetch_add(1, Relaxed);
+        }
+    }
+    history
+}
+
+/// Runs the clients until `is_done`, and checks that their lists agree with their replies.
+fn run_load(cluster: &Cluster, timeout: Duration, is_done: impl Fn(&Counts) -> bool) {
+    let address = &cluster.node(cluster.find_nodes(Role::Compute)[0]).address;
+    let (counts, is_stopped) = (&Counts::default(), &AtomicBool::new(false));
+    let keys = Vec::from_iter((0..CLIENT_COUNT).map(|index| format!("list{index}")));
+    let histories: Vec<History> = std::thread::scope(|scope| {
+        let spawn =
+            |key| scope.spawn(move || run_client(address, key, timeout, counts, is_stopped));
+        let threads = Vec::from_iter(keys.iter().map(String::as_str).map(spawn));
+        let deadline = std::time::Instant::now() + DEFAULT_TIMEOUT;
+        while !is_done(counts) && std::time::Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        is_stopped.store(true, Relaxed);
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    });
+    assert!(is_done(counts), "{:?} executed, {:?} refused", counts.executed, counts.refused);
+    let mut client = cluster.connect();
+    for (key, history) in keys.iter().zip(histories) {
+        let mut list = Value::Null;
+        // On a slow machine, the script of a client that has given up can still hold the slot.
+        wait_until("the slot is free", DEFAULT_TIMEOUT, || {
+            list = client.call_until_success(["LRANGE", key, "0", "-1"]);
+            !list.as_error().is_some_and(|error| error.starts_with("BUSY"))
+        });
+        let parse_number = |value: &Value| value.as_str().unwrap().parse::<usize>().unwrap();
+        let elements = list.as_array().unwrap_or_else(|| panic!("LRANGE returned {list:?}"));
+        let mut numbers = Vec::from_iter(elements.iter().map(parse_number));
+        assert!(history.refused.iter().all(|number| !numbers.contains(number)), "{key}");
+        let executed = BTreeSet::from_iter(&history.executed);
+        numbers.retain(|number| executed.contains(number));
+        assert_eq!(
+            numbers,
+            Vec::from_iter(history.executed.iter().flat_map(|&number| [number; 2]))
+        );
+    }
+}
+
+fn start_node() -> (Cluster, Client) {
+    let cluster = configure_single_node().threads(1).start();
+    let client = Client::connect_to_first(&cluster);
+    (cluster, client)
+}
+
+#[test]
+fn overloaded_node_refuses_whole_pipelines_and_serves_the_others_in_time() {
+    let (cluster, mut client) = start_node();
+    run_load(&cluster, CLIENT_TIMEOUT, |counts| {
+        counts.executed.load(Relaxed) >= 1000 && counts.refused.load(Relaxed) >= 1000
+    });
+    assert!(client.read_info_counter("shed_pipelines") >= 1000);
+    let log = cluster.read_log(cluster.find_nodes(Role::Compute)[0]);
+    assert!(!log.contains("lost slots"), "{log}");
+}
+
+#[test]
+fn clients_that_wait_for_a_long_queue_are_not_refused() {
+    let (cluster, mut client) = start_node();
+    run_load(&cluster, DEFAULT_TIMEOUT, |counts| counts.executed.load(Relaxed) >= 1200);
+    assert_eq!(client.read_info_counter("shed_pipelines"), 0);
+}
+
+#[test]
+fn requests_behind_a_slow_script_are_not_refused_although_others_give_up() {
+    let (cluster, mut client) = start_node();
+    let mut script_client = Client::connect_to_first(&cluster);
+    script_client
+        .send("EVAL 'local deadline = os.clock() + 1 repeat until os.clock() > deadline' 1 key");
+    wait_until("the script holds its slot", DEFAULT_TIMEOUT, || {
+        client.call_for_text("CLIENT LIST").contains("cmd=eval")
+    });
+    let [waiting_clients, closing_clients] = [(); 2].map(|()| {
+        let mut clients = Vec::from_iter((0..20).map(|_| Client::connect_to_first(&cluster)));
+        clients.iter_mut().for_each(|client| client.send("STRLEN key"));
+        clients
+    });
+    std::thread::sleep(CLIENT_TIMEOUT);
+    drop(closing_clients);
+    waiting_clients.into_iter().for_each(|mut client| client.assert_received("0"));
+    assert_eq!(client.read_info_counter("shed_pipelines"), 0);
+}

@@ -1,0 +1,54 @@
+# Shedding load only after clients have given up
+
+**Problem.** At ten times its capacity, one event loop with 10,000 connections and a client timeout of 250 ms completed no request in some seconds. Each request waited
+longer than the timeout, so the loop worked only for closed connections. `tercet-bench suite overload` reproduces that.
+
+## What starts the shedding
+
+| Option | Verdict |
+|---|---|
+| A fixed limit on the queue delay, as in CoDel | Not built. A closed loop of 1,000 connections, a bulk load and a starved machine all exceed any limit below 250 ms, and their clients want the replies. Several libraries pass TRYAGAIN to the application |
+| The age of a connection's own backlog | Not built. A shared connection above capacity looks exactly like a bulk load. So such connections are never refused |
+| **Connections that close while their request waits for a busy loop** | It is the harm itself, and it shows the clients' timeout. The cost is that the first wave of requests times out |
+
+## What a refusal costs
+
+A refusal of one command needs the same read and write as its execution: about 12 µs against 20. Its client then sends another at once. So with `C` connections and a
+refusal after `B`, a loop spends `C / B` turns per second whatever it does, and `B` must be as near to the timeout as possible.
+
+An ordinary refusal also withholds its last byte for 50 ms, with ten timer turns, to find the end of the pipeline. Input that has lain in its socket for longer has
+already had that gap, so it is refused in one turn. That needs the input to be smaller than any receive window, or the gap could be the sender's wait for room. The kernel's
+timestamp is a wall clock. A step forward during an overload could hide a gap, for the requests that are queued at that moment.
+
+## Attempts
+
+Goodput in percent of the capacity, in one run each of 6 s on a busy machine, whose noise is about 15 points. The first two columns had 15,000 and 6,000 connections, and from the fifth row on 10,000 and 5,000.
+
+| Design | Commands | Pipelines of 16 | Scripts of 0.4 ms | What went wrong |
+|---|---|---|---|---|
+| No shedding | 60 | 64 | 6 | Scripts share the loop in slices of 0.2 ms, so all of them finish late |
+| Refuse at 75% of the timeout; a first slice of 5 ms | 76 | 42 | 88 | The timeout was forgotten after 1 s, so each reconnection wave collapsed again |
+| Remember it for 10 s; refuse without a dispatch | 54 | 78 | 86 | The queue moved to the finished replies, since a send costs more than a read |
+| Send finished replies first | 58 | 64 | | **Refusals alone occupied the loop.** Goodput fell to 0, and the retries kept it there after the surge |
+| Defer without a turn, and limit the time for refusals | 83 | 44 | 63 | The timeout was underestimated, which doubled the refusals |
+| Use only upper bounds of the timeout | 119 | 88 | 72 | Reused connection indexes blocked the head of the deferred queue |
+
+Writes of 100 KB went from 48 to 77 when single writes were refused in the wait for commits. [performance.md](../docs/performance.md#overload) has the final figures.
+
+Serving the newest request first was not built: a closed loop just below the limit would bury requests, and so keep the shedding on for ever. Holding back new connections
+would suit this generator, whose handshake may take 5 s, but not a library that applies its command timeout to the handshake.
+
+**The limit.** Beyond about a thousand waiting connections for each loop, the others time out and reconnect, which costs more than a refusal. The generator reconnects
+only 400 times per second and thread. Clients that reconnect at once would leave less goodput, which was not measured.
+
+## TRYAGAIN after a cold takeover
+
+Retries no longer multiply the work of storage, and nothing was changed for that: each link has a window, and a miss asks one replica. One cold node read uniform keys from
+disks of 1,000 IOPS, in one run each.
+
+| Offered per second | Served in the last second | Fetches that the node began | Sent to storage | Refused there | Disk reads |
+|---|---|---|---|---|---|
+| 2,500 | 2,474 | 36,600 | 38,300 | 119 | 38,000 |
+| 25,000 | 4,377 | 125,100 | 44,500 | 3,959 | 40,300 |
+
+The counts are since the node's start. The other 86,000 fetches were refused within the compute node.
