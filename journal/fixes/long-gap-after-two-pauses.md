@@ -1,6 +1,6 @@
 # A gap of 7.58 s in `tercet-chaos soak --seed 16608 --no-disk-faults`
 
-- **Found by:** a random fault run (model-run), whose logs were not kept because it passed. Six repetitions had gaps of 2.7 to 3.6 s.
+- **Found by:** a random fault run (model-run), whose logs were not kept because it passed. Five repetitions had gaps of 2.7 to 3.8 s.
 - **Probable cause:** the schedule pauses zone a, and 0.98 s later a compute node of zone b. Earlier partitions had raised the silence timeouts to 1.5 s.
   If the second node falls silent before the zone's slots are assigned, the silence spans zones, and all owners keep their slots for 5 s
   ([detection-timeouts.md](../detection-timeouts.md#partitions)). Normally the zone is replaced first.
