@@ -53,7 +53,7 @@ struct StallSeries {
 pub(super) struct AllowedRate {
     rate: f64,
     initial_rate: f64,
-    /// The rate stays at least this high, unless a limit is known.
+    /// The rate stays at least this high, unless a limit is known or the disk has stalled lately.
     pub required_rate: f64,
     clock: RateClock,
     total: f64,
@@ -186,12 +186,14 @@ impl AllowedRate {
     fn compute_next_rate(&self, growth: f64, now: Time) -> f64 {
         let (rate, used_rate) = (self.rate, self.measure_used_rate(now));
         let limit = self.peak.filter(|_| self.has_limit(now)).map(|(_, rate)| rate);
+        let is_calm = self.peak.is_none_or(|(time, _)| now >= time + NOISE_DURATION);
+        let required_rate = if is_calm { self.required_rate } else { 0.0 };
         let (grown_rate, min_rate) = match limit {
             Some(limit) if rate < limit * NEAR_LIMIT.end => (
                 self.get_safe_rate().clamp(rate * GROWTH_NEAR_LIMIT, rate * growth),
                 self.get_safe_rate().min(self.initial_rate.max(self.required_rate)),
             ),
-            _ => (rate * growth, self.initial_rate.min(rate * growth).max(self.required_rate)),
+            _ => (rate * growth, self.initial_rate.min(rate * growth).max(required_rate)),
         };
         let rate = match self.exhaustion_time.is_some_and(|time| now <= time + WINDOW) {
             true => grown_rate,

@@ -248,8 +248,7 @@ impl DiskScheduler {
             self.recovery_end_time = now + RECOVERY_DURATION;
         }
         let floor = match flow {
-            // A claim or a commit waits for the first, and appends slow down with the second.
-            Flow::Read(ReadClass::Demand) | Flow::LaggingCompaction => f64::INFINITY,
+            Flow::LaggingCompaction => f64::INFINITY,
             Flow::Read(_) => self.append_rate * COPY_RATE_FACTOR,
             Flow::Compaction => self.append_rate * COMPACTION_RATE_FACTOR,
             _ => 0.0,

@@ -33,6 +33,11 @@ const FETCH_LEAD: Duration = Duration::from_millis(10);
 const POLL_DELAY: Duration = Duration::from_millis(2);
 /// The share of the reads that each flow gets whatever its priority.
 const MIN_SHARE: f64 = 0.01;
+/// The most of the byte rate that one flow gets ahead of its priority. Appends can need more than the
+/// disk has.
+const MAX_FLOOR_SHARE: f64 = 1.0 / 3.0;
+/// The share of the reads that fetches get even while floors exceed the rates.
+const MIN_FETCH_SHARE: f64 = 0.5;
 /// While fetches are refused, only scans can end the overload: one read has up to a thousand keys.
 const OVERLOAD_SCAN_SHARE: f64 = 1.0 / 6.0;
 
@@ -44,6 +49,7 @@ pub(super) struct ReadLimit {
     waiting_deadlines: [Time; Flow::PRIORITY_COUNT],
     /// By flow, the clock of the reads that need not wait.
     floor_clocks: [RateClock; Flow::COUNT],
+    fetch_clock: RateClock,
     /// Until these times, reads count as delayed, a recovery as delayed, and fetches as active.
     demand_deadline: Time,
     recovery_deadline: Time,
@@ -57,6 +63,7 @@ impl ReadLimit {
             min_latency: Duration::from_secs(1),
             waiting_deadlines: Default::default(),
             floor_clocks: Default::default(),
+            fetch_clock: RateClock::default(),
             demand_deadline: Time(0),
             recovery_deadline: Time(0),
             fetch_deadline: Time(0),
@@ -113,11 +120,13 @@ impl ReadLimit {
         self.rates.iter_mut().for_each(|rate| rate.skip_slow_start(now));
         let is_binding =
             |rate: &AllowedRate| rate.has_limit(now) || rate.has_decreased_recently(now);
-        self.poll_wait(FETCH_LEAD, is_binding, now)
+        self.poll_wait(FETCH_LEAD, is_binding, now).min(self.fetch_clock.get_wait(now))
     }
 
     pub fn start_fetch_read(&mut self, byte_count: usize, now: Time) {
         self.finish_windows(now);
+        self.fetch_clock.0 = self.fetch_clock.0.min(now + MAX_WAIT);
+        self.fetch_clock.charge_units(1, MIN_FETCH_SHARE * self.rates[0].get_rate(), now);
         self.charge_read(byte_count, now);
     }
 
@@ -157,6 +166,11 @@ impl ReadLimit {
         }
         let is_relief = is_overloaded && flow == Flow::Scan(ReadClass::Recovery);
         let share = if is_relief { OVERLOAD_SCAN_SHARE } else { MIN_SHARE };
+        let floor = match flow {
+            // A claim or a commit waits for it.
+            Flow::Read(ReadClass::Demand) => f64::INFINITY,
+            _ => floor.min(MAX_FLOOR_SHARE * self.rates[1].get_rate()),
+        };
         let read_rate = (share * self.rates[0].get_rate()).max(floor / byte_count as f64);
         // Reads at the flow's priority count toward its floor too.
         self.floor_clocks[index].0 = self.floor_clocks[index].0.min(now + MAX_WAIT);

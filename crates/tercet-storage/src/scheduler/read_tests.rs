@@ -196,6 +196,22 @@ fn log_reads_and_compaction_keep_up_with_the_appends() {
 }
 
 #[test]
+fn floors_above_the_limit_do_not_starve_fetches() {
+    for compaction in [Flow::Compaction, Flow::LaggingCompaction] {
+        let flows = &[
+            (Flow::Keys(ReadClass::Recovery), KEY_BYTES),
+            (Flow::Read(ReadClass::Maintenance), SCAN_BYTES),
+            (compaction, SCAN_BYTES),
+        ];
+        let (fetch_rate, append_rate) = (250.0, 40e6);
+        let results =
+            run_scenario(&Scenario { fetch_rate, flows, append_rate, ..QUIET_SCENARIO }, 0);
+        assert!(results.fetch_share > 0.08 && results.refusal_count == 0);
+        assert!(results.late_percent < 1.0 && results.shares[2] > 0.25);
+    }
+}
+
+#[test]
 fn cold_fetches_beyond_the_limit_wait_briefly_and_spare_the_other_slots() {
     let (keys, scan) = (Flow::Keys(ReadClass::Recovery), Flow::Scan(ReadClass::Recovery));
     for (flow, min_shares) in [((keys, KEY_BYTES), [0.9, 0.0]), ((scan, SCAN_BYTES), [0.75, 0.4])] {
