@@ -5,12 +5,13 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tercet_data::effect::{Effect, decode_effects};
 
 use super::block::{self, HEADER_LENGTH};
 use super::format_1::{self, PartitionFilters};
+use super::index_block::IndexBlock;
 use super::{BlockHandle, Section, SectionContents, SectionHeader};
 use crate::error::{EngineError, IoContext, Result};
 use crate::format::{
@@ -83,7 +84,7 @@ pub struct Run<F: FileSystem> {
     pub file_length: u64,
     pub directory: Directory,
     /// The fences and filters of all sections. Empty if it was unreadable.
-    index: Box<[u8]>,
+    pub(super) index: IndexBlock,
     /// By section index. Empty unless the run has format 1.
     pub(super) format_1_filters: Vec<PartitionFilters>,
     /// The disk bytes of all sections.
@@ -108,7 +109,7 @@ impl<F: FileSystem> Run<F> {
             file_length: file.get_length().context("stat", &name)?,
             name,
             directory: Vec::new(),
-            index: Box::default(),
+            index: IndexBlock::default(),
             format_1_filters: Vec::new(),
             section_bytes: 0,
             live_bytes: SharedU64::default(),
@@ -134,17 +135,30 @@ impl<F: FileSystem> Run<F> {
 
     /// The memory that the directory and the index take.
     pub fn get_memory_bytes(&self) -> u64 {
-        (self.index.len() + size_of_val(&self.directory[..])) as u64
+        (self.index.get_memory_bytes() + size_of_val(&self.directory[..])) as u64
     }
 
     /// A run whose index was unreadable is searched without one.
     pub(super) fn has_index(&self, expected: &[u8]) -> bool {
-        self.index.is_empty() || *self.index == *expected
+        self.index.bytes.is_empty() || *self.index.bytes == *expected
     }
 
     #[inline]
     pub(super) fn get_index_bytes(&self, range: &Range<u32>) -> &[u8] {
-        self.index.get(range.start as usize..range.end as usize).unwrap_or_default()
+        self.index.bytes.get(range.start as usize..range.end as usize).unwrap_or_default()
+    }
+
+    /// Returns whether `part` of the index is intact. If not, compaction rewrites the run.
+    #[inline]
+    pub(super) fn verify_index_bytes(&self, part: &[u8]) -> bool {
+        let is_intact = self.index.is_intact(part);
+        if !is_intact && !self.needs_rewrite.swap(true, Ordering::Relaxed) {
+            tracing::error!(
+                name = self.name,
+                "a run's index was damaged in memory; rewriting the run"
+            );
+        }
+        is_intact
     }
 
     fn load_metadata(&mut self) -> Result<()> {
@@ -152,12 +166,12 @@ impl<F: FileSystem> Run<F> {
         if version == 1 {
             let (directory, index, filters) = format_1::convert_directory(self, &encoded)?;
             (self.directory, self.index, self.format_1_filters) =
-                (directory, index.into(), filters);
+                (directory, IndexBlock::new(index.into()), filters);
         } else {
             let index_block;
             (index_block, self.directory) = deserialize(&self.name, &encoded)?;
             match self.read_contents(index_block) {
-                Ok(index) => self.index = index,
+                Ok(index) => self.index = IndexBlock::new(index),
                 Err(error) => {
                     tracing::error!(%error, "cannot read a run's index; rewriting the run");
                     *self.needs_rewrite.get_mut() = true;

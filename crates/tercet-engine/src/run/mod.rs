@@ -9,6 +9,7 @@ mod file;
 mod filter;
 mod format_1;
 mod index;
+mod index_block;
 mod section_builder;
 mod verifier;
 mod writer;
@@ -134,7 +135,11 @@ impl<F: FileSystem> Section<F> {
     pub fn may_contain(&self, key_hash: u64, entry: FilterEntry) -> bool {
         match self.run.format_1_filters.get(self.index) {
             Some(filters) => filters.may_contain(key_hash),
-            None => entry.may_be_in(self.run.get_index_bytes(&self.filter)),
+            None => {
+                let filter = self.run.get_index_bytes(&self.filter);
+                let is_damaged = |block: &[u8; _]| !self.run.verify_index_bytes(block);
+                entry.may_be_in(filter) || entry.find_block(filter).is_some_and(is_damaged)
+            }
         }
     }
 
@@ -142,6 +147,7 @@ impl<F: FileSystem> Section<F> {
     pub fn queue_filter(&self, entry: FilterEntry, queue: &mut PrefetchQueue) {
         if let Some(block) = entry.find_block(self.run.get_index_bytes(&self.filter)) {
             queue.push_value(block);
+            queue.push_value(self.run.index.get_checksums(block));
         }
     }
 
@@ -172,11 +178,21 @@ impl<F: FileSystem> Section<F> {
         self.get_extent(self.get_fences().find_blocks(key_range))
     }
 
-    /// The file offsets of `blocks`, or of all blocks if the run's index was unreadable.
+    /// The file offsets of `blocks`, or of all blocks if the run's index was unreadable or is damaged.
     pub fn get_extent(&self, blocks: Range<usize>) -> Range<u64> {
         let (contents, fences) = (self.contents(), self.get_fences());
-        let extent =
-            if fences.0.is_empty() { 0..contents.data_length } else { fences.get_extent(blocks) };
+        // The fences on both sides of each end prove that a binary search was right, whatever it met.
+        let is_end_intact = |index: usize| {
+            let neighbors = index.saturating_sub(2)..index.saturating_add(1).min(fences.0.len());
+            self.run.verify_index_bytes(fences.0.get(neighbors).unwrap_or_default().as_flattened())
+        };
+        let extent = match !fences.0.is_empty()
+            && is_end_intact(blocks.start)
+            && is_end_intact(blocks.end)
+        {
+            true => fences.get_extent(blocks),
+            false => 0..contents.data_length,
+        };
         contents.data_offset + extent.start..contents.data_offset + extent.end
     }
 
