@@ -1,4 +1,4 @@
-# A takeover after a large record multiplies it in storage (open)
+# A takeover after a large record multiplies it in storage
 
 Found by independent testing (model-run). After RENAME of a stream of 3M entries (190 MB) and a crash of its owner, a storage node peaked at 1.6 to 2.4 GB.
 
@@ -29,4 +29,8 @@ Its peak after the takeover did not: 569-812 MB before, and 520-891 MB after.
 Folding a stream in parts needs to know the later deltas first. The digest requires that removals are folded, and a name is read from the first effect, which must therefore have
 the last deadline. The directory counts a large part's removals but not its deadline updates, so that takes a second pass over the later parts, or a new field.
 
-**Test.** `takeover_after_a_large_record_needs_few_copies_of_it_in_storage`, which is expected to fail.
+**Fifth attempt.** Since [one replica suffices](../one-read-misses.md), no peer folds the stream for a digest. The worst node was then the one that copied the record: it grew by 2.4 to 3.8 times the stream in six runs.
+Its receive buffer doubled as it filled, and decoding copied the record once more. The buffer now takes the frame's size after 4 MiB, and the record refers to it. In six runs with 3M small or 100,000 large entries,
+the worst node grew by 1.1 to 1.5 times the stream, against 1.0 to 5.6 times for 40fbccf1. A reader still builds a list or stream once, which storage-format.md states.
+
+**Tests.** `takeover_after_a_large_record_needs_few_copies_of_it_in_storage`, `only_the_bulk_of_a_shared_message_is_not_copied`.

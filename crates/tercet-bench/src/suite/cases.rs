@@ -18,7 +18,7 @@ pub(super) const RECOVERY_CASES: &[Case] = &[
     ("crash", WITH_ASYNC, "--fault kill:owner-0@5s"),
     ("silent-machine", WITH_ASYNC, "--fault pause:owner-0@5s"),
     ("silent-zone", ALONE, "--fault pause:leader-zone@5s --rate 200000"),
-    ("board-owner", ALONE, "--fault kill:owner-10845@5s --env TERCET_MAX_LOAD_RATE=1MB"),
+    ("board-owner", ALONE, "--fault kill:owner-10845@5s --env TERCET_MAX_TOTAL_LOAD_RATE=1MB"),
     ("size-1GB", ALONE, "--fault kill:compute-0@5s --ballast 1GB"),
     ("size-8GB", ALONE, "--fault kill:compute-0@5s --ballast 8GB"),
     ("size-33GB", ALONE, "--fault kill:compute-0@5s --ballast 33GB"),

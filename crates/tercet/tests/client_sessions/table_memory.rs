@@ -300,8 +300,7 @@ fn takeover_after_a_large_record_needs_few_copies_of_it_in_storage() {
     assert_eq!(length.as_integer(), Some(100_000));
     let growths = read_peaks().into_iter().zip(old_peaks).map(|(new, old)| new - old);
     let copy_count = growths.max().unwrap() / STREAM_BYTES;
-    KnownLimits { target: 3, hard_limit: 8 }
-        .check_value("a storage node's growth in copies of the stream", copy_count);
+    assert!(copy_count <= 3, "a storage node grew by {copy_count} copies of the stream");
 }
 
 #[test]

@@ -1,0 +1,64 @@
+# Reads on a limited disk
+
+**Problem.** A volume at its limit queues every read until its next refill, up to 100 ms later. The [old rule](hot-successors.md) found the limit only after 200 ms of such stalls, and then gave half of it to
+loading, in equal turns for all classes. Compaction's reads were not paced at all. So fetches were late in each takeover's first second, and half of the disk was idle afterwards.
+
+## Finding the limit without a long stall
+
+If reads are evenly spaced and exceed the limit by a third, the stall is a quarter of the refill period. So the rate is approached from below, like a congestion window: from 100 reads and 4 MB per second, by 10% each 100 ms.
+
+| Choice | Reason |
+|---|---|
+| Two rates, and a stall lowers only one, by the mean read size | Volumes have 8 to 170 kB per operation. With one cost, the step from hot keys to scans could exceed a limit fivefold |
+| An unused rate decays | A remembered rate is wrong when burst credits end |
+| 20% for claimed slots, and 50% while no fetch has come for 2 s | 10% needs 6.5 s to reach 2 GB/s |
+| 1% near a limit that was found three times | A stall every 3 s, of about 15 ms. After two, a fast disk with one 20 ms stall per second kept 2% of its rate, and now keeps 50% |
+| A series of stalls that outlasts two decreases is noise | The first version then lifted the limit for 10 s. Now only longer stalls count, so a true limit still holds |
+| A demanded large key waits only for a known limit | Growing by 10% near the limit for it made 10% of the fetches late, against 0.2% |
+
+In the model of `scheduler/read_tests.rs`, six threads use 86 to 94% of a volume of 3,000 IOPS and 125 MB/s over 60 s, beside 250 fetches per second. The longest fetch takes 45 ms. At a twentieth of that volume, up to 0.14% take over 50 ms.
+Each priority leaves the lower ones 1% of the reads.
+
+**Floors starved the fetches.** Compaction and log reads may pass higher priorities at a multiple of the append rate. An independent test (model-run) had appends for which that exceeded the disk, and no fetch
+was admitted for 40 s. A floor now takes at most a third of the rate, and fetches always get half of the reads.
+
+## A cold takeover
+
+Without a warm successor, a node's misses exceed the disks. Pacing them costs little then, and ends the stalls: in the model, 0.2% of the other slots' fetches are late instead of 7.5%, and none is refused. On a fast disk
+that is stalled for a fifth of the time, it raises the refusals from 0.7 to 4.8%.
+
+Each waiting fetch also holds a client's connection. The claimed slots' fetches therefore have a class of their own, and a queue of 2 ms. The first version shortened it only after a refusal, which never came: 167 connections
+cannot fill three queues of 25 ms. It is now also short while hot keys load, since those take the reads that fetches leave.
+
+[A crash of a node and then of its successor](../docs/performance.md#takeover-without-a-warm-successor), on an idle 32-core machine, three runs. The build preceded the cap on floors.
+
+| Recovery, s | Collateral, s | Failed requests of other slots |
+|---|---|---|
+| 3.45, 3.60, 3.30 | 2.55, 2.75, 2.55 | 42,000, 47,000, 44,000 |
+
+The target of no collateral is **missed**. The other slots' requests wait for a connection in the generator. At a fifteenth of the load with the same 1,000 connections, no window was late during the recovery, which took 4.1 s.
+At a quarter of the load, on a busy machine, recovery fell from 13.4 to 5.2 s with this work, and collateral from 10.2 to 3.9 s (one run each).
+
+**Scans keep a sixth of the reads while fetches are refused**, although hot keys have priority. Operations and bytes are separate limits, and one scan read has about 2.6 hot keys of the `population` workload.
+
+## A large key that a command waits for
+
+It was read in the class of a claimed slot, by two replicas. A sorted set of 10M members, 171 MB on disk, after a cold start, with three disks of 10.4 MB/s, on a busy machine:
+
+| Build | Seconds until ZREVRANK | MB read |
+|---|---|---|
+| 40fbccf1 | 18.1, 18.6, 16.1 | 478, 489, 413 |
+| Now | 8.1, 8.4, 6.6 | 171 |
+
+The disks allow 5.5 s. `--max-load-rate` no longer applies to such a key, because an operator who slowed the background could break the limit of 10 s. Tests that need a slow load use `--max-total-load-rate`.
+
+## The 2 GB log tail
+
+Three alternating runs on an idle 32-core machine, at 150,000 operations per second on loopback:
+
+| Build | Serving, s | Resident, s | Other slots' read p99 before the crash, ms | In each second afterwards |
+|---|---|---|---|---|
+| 40fbccf1, 3.5 to 7% steal | 0.27, 0.27, 0.29 | 10.5, 9.4, 9.1 | 1.4 to 2.9 | 1.2 to 3.6, and once 94 |
+| Now, 1% steal | 0.28, 0.27, 0.28 | 8.3, 7.7, 7.5 | 0.9 to 4.2 | 1.0 to 2.4, and once 75 |
+
+The target of 1 ms is **missed**, and it is also missed before the crash. The cause of the single long seconds was not found.
