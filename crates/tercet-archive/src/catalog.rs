@@ -91,7 +91,7 @@ impl Display for Selection<'_> {
 
 /// Returns `None` if the snapshot was never completed.
 pub async fn find_last_increment(location: &Location, name: &str) -> Result<Option<usize>> {
-    let names = location.list_names(&format!("{name}/manifests")).await?;
+    let names = location.list_raw_names(&format!("{name}/manifests")).await?;
     let names = names.iter().filter(|name| is_object_name("manifests", name));
     Ok(names.filter_map(|name| name.parse().ok()).max())
 }
@@ -113,9 +113,11 @@ async fn read_manifest(
     increment: usize,
 ) -> Result<(Manifest, usize)> {
     let path = format_manifest_path(name, increment);
-    let contents = location.read_object(&path).await?;
-    let manifest =
-        decode_object(&format!("{}/{path}", location.name), &contents, Manifest::decode)?;
+    decode_manifest(location, &path, &location.read_object(&path).await?)
+}
+
+fn decode_manifest(location: &Location, path: &str, contents: &[u8]) -> Result<(Manifest, usize)> {
+    let manifest = decode_object(&format!("{}/{path}", location.name), contents, Manifest::decode)?;
     Ok((manifest, contents.len()))
 }
 
@@ -212,11 +214,12 @@ impl Backup {
             return Ok(None);
         };
         let mut backup = Self { name: name.clone(), ..Self::default() };
-        let mut reads = stream::iter(0..=last_increment)
-            .map(|increment| read_manifest(location, &name, increment))
-            .buffered(MAX_CONCURRENT_READS);
+        let requests =
+            (0..=last_increment).map(|increment| (format_manifest_path(&name, increment), None));
+        let mut reads = std::pin::pin!(location.read_all(requests.collect()));
         while let Some(result) = reads.next().await {
-            match result {
+            let path = format_manifest_path(&name, backup.manifests.len());
+            match result.and_then(|contents| decode_manifest(location, &path, &contents)) {
                 Ok((mut manifest, size)) => {
                     backup.stored_bytes += manifest.count_stored_bytes() + size as u64;
                     backup.metadata.take_changes(&mut manifest);

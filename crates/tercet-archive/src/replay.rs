@@ -18,7 +18,6 @@ use crate::table::apply_effects;
 
 /// The items of a batch, unless a single group has more. This bounds the memory of a restore.
 const BATCH_BYTES: u64 = 128 << 20;
-const MAX_CONCURRENT_READS: usize = 16;
 /// Between the timestamps of two compute nodes.
 const MAX_WRITER_SKEW_MS: u64 = 2000;
 
@@ -83,18 +82,16 @@ where
     let are_adjacent = |a: &Frame, b: &Frame| {
         a.object_index == b.object_index && is_selected(a.group) == is_selected(b.group)
     };
-    let mut extents = Vec::new();
+    let (mut requests, mut extents) = (Vec::new(), Vec::new());
     for (increment, frames) in increments {
         for frames in frames.chunk_by(are_adjacent).filter(|frames| is_selected(frames[0].group)) {
-            extents.push(async move {
-                let path = format_data_path(backup_name, increment, frames[0].object_index);
-                let range = frames[0].offset..frames[frames.len() - 1].end_offset();
-                let contents = location.read_range(&path, range).await;
-                Extent { increment, frames, name: format!("{}/{path}", location.name), contents }
-            });
+            let path = format_data_path(backup_name, increment, frames[0].object_index);
+            extents.push((increment, frames, format!("{}/{path}", location.name)));
+            requests.push((path, Some(frames[0].offset..frames[frames.len() - 1].end_offset())));
         }
     }
-    stream::iter(extents).buffered(MAX_CONCURRENT_READS)
+    (location.read_all(requests).zip(stream::iter(extents)))
+        .map(|(contents, (increment, frames, name))| Extent { increment, frames, name, contents })
 }
 
 /// What a replay builds for one slot.

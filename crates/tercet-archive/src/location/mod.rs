@@ -1,5 +1,7 @@
 //! The directory or bucket that holds backups.
 
+mod bulk;
+
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
