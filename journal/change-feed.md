@@ -27,3 +27,16 @@ The whole resulting value of a changed collection is not printed: it would cost 
 Its last record is in the replicas but not known to be committed, so the follower's target was never reached. After 1 s all slots fell back to rounds, up to 1 s apart, and after 60 s the reader failed.
 A state for each slot, with its own recovery task, would also cover a slot without a quorum, but needs streams that can add and drop slots. Instead the follower asks again where the logs end, and
 leaves its streams only if some replica has a committed record that it lacks. A round stops waiting for uncommitted records after 50 ms. Only `complete_time` waits for the owner.
+
+## The time of `inspect`
+
+**Wrong guess:** the time is that of decompressing 64 slots. On a generated backup of 10 GB with 10,800 increments it was 1.7 to 2.0 s, of which the system calls were mostly `futex`:
+`object_store` passes each local read to a blocking thread twice, and its listing calls `statx` for each manifest.
+
+| Option | Seconds |
+|---|---|
+| As it was, development build | 2.7 |
+| At most one blocking thread | 0.9 to 1.0, but a cold disk would get one read at a time |
+| **32 small reads for each hand-over, and a listing of names only** | 0.6 |
+
+A bucket still gets 21,600 requests. Fewer would need merged increments, which is a change of the backup's format.
