@@ -58,3 +58,8 @@ One client of an overloaded run reordered 20 writes after a storage outage. That
 In 2 of 60 planned moves, on a machine with a load average of about 100, ioredis reordered a pipeline, and once 67 unawaited writes, without an error. Both times the new owner was slow to load its keys.
 Its session for a tunnel did not know that ioredis must wait for a load, and replied TRYAGAIN. ioredis 6 then sends each command of a pipeline to a random node. A tunnel now carries that behaviour.
 The timing fits that cause and a test reproduces it, but those two runs were not traced.
+
+## Load shedding and an ioredis without a name
+
+20 clients of ioredis 5 with `disableClientInfo` sent bursts of five writes while 400 connections overloaded their owner. All 20 reordered writes, because an unnamed library was taken to have one caller
+for each connection, and got TRYAGAIN. Its `info` in lower case now marks a shared connection. A client that sends without a pause had not shown this, since its last byte is never old.

@@ -26,3 +26,8 @@ The table gives the runs with a reordered write, of 500 in the seeded test. Each
 - **Never redirecting a write of ioredis.** Only MOVED, CLUSTERDOWN or a closed connection makes it reload its map, and the last two scatter its requests. A client that only writes would never learn the owner.
 - **An error for a write that was in flight when the first MOVED was sent.** It would fail callers of a hot slot that need no order, and the second segment of a pipeline, in every planned move.
 - **Withholding the first MOVED.** A caller that awaits nothing keeps sending, and a reload for another reason then overtakes everything that is withheld.
+
+## With the real node-redis
+
+The gain of the hold is shown only in the model. In 80 moves each, run side by side, neither the build with it nor the one without reordered a write. At a load average of about 100, 60 moves reordered 9 writes
+with the hold, presumably because the former owner stalled for over 20 ms.

@@ -7,8 +7,10 @@ use tercet_commands::{CommandSpec, Handler, ServerCommand};
 pub enum Fingerprint {
     #[default]
     Unknown,
-    /// No handshake, and command names in lower case. A library that starts with INFO is excluded.
+    /// No handshake, and command names in lower case.
     LowerCaseCommands,
+    /// A handshake with INFO in lower case, first or after AUTH.
+    LowerCaseInfo,
     /// A handshake that starts with HELLO in lower case.
     LowerCaseHello,
     /// A handshake with CLIENT ID and then INFO SERVER.
@@ -23,9 +25,10 @@ impl Fingerprint {
         spec: &CommandSpec,
         arguments: &[&[u8]],
     ) -> Self {
-        use ServerCommand::{ClientId, Info};
+        use ServerCommand::{Auth, ClientId, Info};
         match (previous.map(|spec| spec.handler), arguments) {
             (None, [b"hello", ..]) => Self::LowerCaseHello,
+            (None | Some(Handler::Server(Auth)), [b"info"]) => Self::LowerCaseInfo,
             (None, [name, ..])
                 if name.iter().all(u8::is_ascii_lowercase)
                     && !matches!(spec.handler, Handler::Server(Info)) =>

@@ -42,6 +42,7 @@ impl ClientIdentity {
             ("", _) => match self.fingerprint {
                 Fingerprint::Unknown => &UNNAMED,
                 Fingerprint::LowerCaseCommands => &REDIS_RB_4,
+                Fingerprint::LowerCaseInfo => &UNNAMED_IOREDIS,
                 Fingerprint::LowerCaseHello => &UNNAMED_GO_REDIS,
                 Fingerprint::ClientIdThenServerInfo => &FRED,
             },
@@ -108,7 +109,7 @@ const UNKNOWN: ClientProfile = ClientProfile {
     ..CONFORMING
 };
 
-/// redis-cli, phpredis and early versions of ioredis 5, among others.
+/// redis-cli and phpredis, among others.
 const UNNAMED: ClientProfile = ClientProfile {
     callers: Callers::PresumablyOne,
     unconfirmed_error: UnconfirmedError::ClusterDownIfIdle(IDLE_TIME),
@@ -188,6 +189,9 @@ const IOREDIS_5: ClientProfile = ClientProfile {
     move_policy: MovePolicy::CloseConnection,
     ..IOREDIS
 };
+
+/// ioredis sends no name in early versions of 5, or with `disableClientInfo`. A tool can look the same.
+const UNNAMED_IOREDIS: ClientProfile = ClientProfile { callers: Callers::Several, ..UNNAMED };
 
 const JEDIS: ClientProfile = ClientProfile {
     forwarding: Some(Policy::Pipelines),

@@ -4,7 +4,7 @@
 use tercet_pipeline::{ClientIdentity, ClientProfile, Fingerprint};
 
 use crate::client::Entry;
-use crate::request::{Command, Reply, Request};
+use crate::request::{Command, Reply, Request, find_spec};
 
 const MOVED: &[&str] = &["MOVED"];
 const UNAVAILABLE: &[&str] = &["TRYAGAIN", "CLUSTERDOWN"];
@@ -189,6 +189,9 @@ impl Library {
             accepts_maintenance_pushes: self.label == NODE_REDIS.label,
             fingerprint: match name {
                 "(redis-rb)" => Fingerprint::LowerCaseCommands,
+                "(ioredis)" => {
+                    Fingerprint::Unknown.add_command(None, find_spec("info"), &[b"info"])
+                }
                 "(fred)" => Fingerprint::ClientIdThenServerInfo,
                 _ => Fingerprint::Unknown,
             },

@@ -38,6 +38,9 @@ fn library_that_shares_a_connection_gets_no_error() {
 fn shedding_would_reorder_the_commands_of_a_library_that_scatters_its_retries() {
     let mut scenario = make_scenario(IOREDIS_COMMANDS, &[]);
     scenario.assert_no_violation();
+    // Early versions send no name.
+    let library = Library { label: "(ioredis) 5", tears_transactions: false, ..IOREDIS_COMMANDS };
+    make_scenario(library, &[]).assert_no_violation();
     scenario.profile.callers = Callers::One;
     assert!(matches!(scenario.expect_violation(), Violation::Reordered(_)));
 }
