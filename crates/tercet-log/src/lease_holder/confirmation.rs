@@ -101,7 +101,9 @@ impl LeaseHolder {
         candidates.sort_by_key(|candidate| {
             let get_rank = |candidate: &Candidate| {
                 let Candidate { is_late, is_refusing, needs_renewal, round_trip, .. } = *candidate;
-                (is_late || is_refusing, needs_renewal, round_trip)
+                // A slow replica that has been asked must not displace one whose renewal is deferred.
+                let send_time = if needs_renewal { now } else { candidate.last_send_time };
+                (is_late || is_refusing, send_time + round_trip)
             };
             (candidate.is_none(), candidate.as_ref().map(get_rank))
         });

@@ -1,3 +1,6 @@
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
 use super::*;
 
 const NODES: [NodeId; 3] = [LOCAL, NodeId(2), NodeId(3)];
@@ -238,6 +241,38 @@ fn quorum_reads_ask_the_local_replica_less_often_and_are_no_slower() {
         }
     }
     assert!(counts[0] <= 35 && counts[1] >= 100 && counts[2] == 0, "{counts:?}");
+}
+
+#[test]
+fn slow_local_replica_costs_reads_one_round_trip_to_the_other_two() {
+    for round_trips in [[40_000, 200, 1200], [40_000, 1000, 1200], [5000, 1200, 200]] {
+        let (mut owner, mut random) = (Owner::new(ZONE_MODE, None), ChaCha8Rng::seed_from_u64(1));
+        for (node, round_trip) in NODES.into_iter().zip(round_trips) {
+            let grant = owner.request_grant(node, 50_000);
+            owner.receive_grant(node, &grant, 50_000 + round_trip);
+        }
+        let (mut grants, mut arrivals, mut next_arrival) = (BTreeMap::new(), Vec::new(), 100_000);
+        for time in (100_000..1_000_000).step_by(10) {
+            for ((_, node), grant) in grants.extract_if(..=(time, NODES[2]), |_, _| true) {
+                owner.receive_grant(node, &grant, time);
+            }
+            arrivals.retain(|&arrival| !owner.get_status().confirms(make_time(arrival)));
+            let max_latency = 1200 + 2 * CONFIRMATION_INTERVAL.as_micros() as u64;
+            assert!(
+                arrivals.iter().all(|arrival| time - arrival <= max_latency),
+                "{round_trips:?} at {time}"
+            );
+            if time >= next_arrival {
+                next_arrival = time + random.random_range(0..3000);
+                arrivals.push(time - 1);
+                owner.holder.request_confirmation(owner.id, make_time(time - 1));
+            }
+            for (node, _) in owner.holder.poll_confirmation_round(make_time(time)).targets {
+                let answer_time = time + round_trips[node.0 as usize - 1];
+                grants.insert((answer_time, node), owner.request_grant(node, time));
+            }
+        }
+    }
 }
 
 #[test]
