@@ -45,9 +45,8 @@ fn wait_for_successor(cluster: &Cluster, key_count: usize) {
 
 pub(super) fn wait_for_restart_check(cluster: &Cluster) {
     wait_until("check-restart to succeed", TIMEOUT, || {
-        let status = cluster.run_command(&["status"]);
-        let output = cluster.build_command(&["check-restart"]).output().unwrap();
-        !status.contains("Compute nodes down") && output.status.success()
+        cluster.nodes().iter().all(|node| node.fetch_path("/ready").contains(" 200 OK"))
+            && cluster.build_command(&["check-restart"]).output().unwrap().status.success()
     });
 }
 
