@@ -20,6 +20,12 @@ An ordinary refusal also withholds its last byte for 50 ms, with ten timer turns
 already had that gap, so it is refused in one turn. That needs the input to be smaller than any receive window, or the gap could be the sender's wait for room. The kernel's
 timestamp is a wall clock. A step forward during an overload could hide a gap, for the requests that are queued at that moment.
 
+## Libraries without a name
+
+They first got `TRYAGAIN` too. An ioredis 5 without a name then reordered the writes of 20 of 20 clients, because later writes overtook its retries. Its handshake is now
+recognized, but another library could do the same. Shedding only reads would leave phpredis without protection from a surge of writes, and a repeated read could still see a later write.
+So they get `UNKNOWNOUTCOME`, which none repeats. With `TRYAGAIN`, the seeded test finds a reordering.
+
 ## Attempts
 
 Goodput in percent of the capacity, in one run each of 6 s on a busy machine, whose noise is about 15 points. The first two columns had 15,000 and 6,000 connections, and from the fifth row on 10,000 and 5,000.

@@ -6,7 +6,7 @@
 use tercet_commands::{CommandError, Refusal};
 use tercet_log::Time;
 
-use crate::{ClientProfile, DocumentedError, Host, PipelineState, PrecedingWrite};
+use crate::{Callers, ClientProfile, DocumentedError, Host, PipelineState, PrecedingWrite};
 
 /// What the connection's earlier requests mean for the error of one.
 #[derive(Clone, Copy, Debug, Default)]
@@ -53,6 +53,10 @@ impl ClientProfile {
             }
             Moved { .. } if context.history.follows_watch => {
                 make_unretried_error("its slot has moved since WATCH. Start the transaction again")
+            }
+            // If callers do share the connection, their later writes could overtake a retry.
+            Overloaded if self.callers != Callers::One => {
+                make_unretried_error("the node is overloaded")
             }
             NoQuorum { slot }
                 if self.repeats_writes_after_cluster_down && !context.is_transaction =>

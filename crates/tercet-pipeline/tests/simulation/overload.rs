@@ -46,6 +46,13 @@ fn shedding_would_reorder_the_commands_of_a_library_that_scatters_its_retries() 
 }
 
 #[test]
+fn shedding_reorders_no_commands_of_an_unrecognized_library_that_scatters_its_retries() {
+    let library = Library { label: "(unnamed) 1", tears_transactions: false, ..IOREDIS_COMMANDS };
+    let coverage = make_scenario(library, &[]).assert_no_violation();
+    assert!(coverage.contains("shed pipeline") && coverage.contains("shed write"));
+}
+
+#[test]
 fn shedding_before_a_segment_gap_would_reorder_a_pipeline() {
     let removed_safeguard = Some(Safeguard::QueueDelay);
     Scenario { removed_safeguard, ..make_scenario(GO_REDIS, &[]) }.expect_violation();

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tercet_resp::{Value, encode_request};
-use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, wait_until};
+use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, KnownLimits, Role, wait_until};
 
 use crate::support::{Client, configure_single_node};
 
@@ -41,19 +41,29 @@ fn send_pipeline(connection: &mut Connection, key: &str, number: usize) -> Optio
 fn run_client(
     address: &str,
     key: &str,
+    is_named: bool,
     timeout: Duration,
     counts: &Counts,
     is_stopped: &AtomicBool,
 ) -> History {
     let (mut history, mut connection) = (History::default(), None);
+    let connect = || {
+        let client = Client::connect(address);
+        if is_named { client.set_library("jedis", "5.2.0").0 } else { client.0 }
+    };
+    // A library without a name may share its connection, so it must not retry.
+    let expected_refusal = match is_named {
+        true => "TRYAGAIN The node is overloaded",
+        false => "UNKNOWNOUTCOME The command was not executed, because the node is overloaded",
+    };
     for number in (0..).take_while(|_| !is_stopped.load(Relaxed)) {
-        let mut open_connection =
-            connection.take().unwrap_or_else(|| Connection::open(address).unwrap());
+        let mut open_connection = connection.take().unwrap_or_else(connect);
         open_connection.set_timeout(timeout);
         let Some(replies) = send_pipeline(&mut open_connection, key, number) else { continue };
         connection = Some(open_connection);
         let errors = Vec::from_iter(replies.iter().filter_map(Value::as_error));
-        if errors.first() == Some(&"TRYAGAIN The node is overloaded") {
+        if errors.first().is_some_and(|error| error.ends_with("node is overloaded")) {
+            assert_eq!(errors[..3], [expected_refusal; 3]);
             assert_eq!(errors.len(), 4, "a refused pipeline has the replies {replies:?}");
             history.refused.push(number);
             counts.refused.fetch_add(1, Relaxed);
@@ -71,11 +81,13 @@ fn run_load(cluster: &Cluster, timeout: Duration, is_done: impl Fn(&Counts) -> b
     let (counts, is_stopped) = (&Counts::default(), &AtomicBool::new(false));
     let keys = Vec::from_iter((0..CLIENT_COUNT).map(|index| format!("list{index}")));
     let histories: Vec<History> = std::thread::scope(|scope| {
-        let spawn =
-            |key| scope.spawn(move || run_client(address, key, timeout, counts, is_stopped));
-        let threads = Vec::from_iter(keys.iter().map(String::as_str).map(spawn));
-        let deadline = std::time::Instant::now() + DEFAULT_TIMEOUT;
-        while !is_done(counts) && std::time::Instant::now() < deadline {
+        let threads = Vec::from_iter(keys.iter().enumerate().map(|(index, key)| {
+            scope.spawn(move || {
+                run_client(address, key, index % 2 == 0, timeout, counts, is_stopped)
+            })
+        }));
+        let deadline = Instant::now() + DEFAULT_TIMEOUT;
+        while !is_done(counts) && Instant::now() < deadline {
             std::thread::sleep(Duration::from_millis(10));
         }
         is_stopped.store(true, Relaxed);
@@ -125,6 +137,16 @@ fn clients_that_wait_for_a_long_queue_are_not_refused() {
     let (cluster, mut client) = start_node();
     run_load(&cluster, DEFAULT_TIMEOUT, |counts| counts.executed.load(Relaxed) >= 1200);
     assert_eq!(client.read_info_counter("shed_pipelines"), 0);
+}
+
+#[test]
+fn queue_of_a_shared_connection_stays_below_a_client_timeout() {
+    let (_cluster, client) = start_node();
+    let (mut client, start_time) = (client.set_library("ioredis", "6.2.0"), Instant::now());
+    client.send(&vec![format!("EVAL '{SLOW_SCRIPT}' 1 key"); CLIENT_COUNT].join("\n"));
+    (0..CLIENT_COUNT).for_each(|_| client.assert_received("null"));
+    KnownLimits { target: CLIENT_TIMEOUT, hard_limit: DEFAULT_TIMEOUT }
+        .check_value("the latency of the last request", start_time.elapsed());
 }
 
 #[test]
