@@ -11,7 +11,7 @@ confirmations a second, and set a timer 2,600 times. That kept one event loop ne
 the difference between the two shortest round trips of lease renewals, and at most 0.8 ms. So that replica's wait delays no commit. The other two take turns,
 so a record waits at most half of the interval for the first of them. With 64 uncommitted records the interval is 0.8 ms whatever the round trips are.
 
-- A single client, and a node with few writes, never wait.
+- Nothing waits while fewer than five records are uncommitted. Independent testing (model-run) found that without this rule two closed-loop writers lost 17% of their throughput.
 - No rule detects a late replica. If one stalls, the other two have each record within 0.8 ms.
 - No replica lags by more than that, so fetches, followers and takeovers see what they saw before.
 
@@ -54,7 +54,33 @@ nothing else (steal under 0.5%). Figures are medians of three or four alternatin
 | Both | 0.37; 0.95 | 2.11; 2.83 | 56 |
 
 **The trade-off.** Pacing adds 0.2 ms to a write under load. It saves 6 µs per operation, nearly half of the packets between nodes, and 0.04 ms for each read,
-and reads are four fifths of the operations.
+and reads are four fifths of the operations. With 1 ms between zones, 16 closed-loop writers on an otherwise idle node get 8,900 writes a second instead of 10,400.
+On loopback they get 23,800 against 25,500, which is within the noise. Pacing only while the timer is set late would spare them; that was not built.
+
+## Faults, writes with a TTL, and packing
+
+A second series, with the same method, on a later build. Each cell has its three runs; the third had 1 to 13% steal, and the others under 3%.
+
+| Case | Figure | Runs |
+|---|---|---|
+| Healthy | Write p99 | 3.49, 3.71, 7.71 |
+| **Kept:** one zone's disks stalled | Write p99 | 4.16, 4.45, 6.69 |
+| The same, if a replica without progress for 10 ms halves the interval | Write p99 | 3.55, 4.09, 5.86 |
+| The same, if it ends the pacing | Write p99 | 3.50, 3.46, 7.10 |
+| One storage node paused, which is the local replica of a sixth of the reads | Read p99 | 1.81, 1.81, 2.29 |
+| `SET EX` at 50,000 per second, on 40fbccf1 | CPU | 209, 200, 186 |
+| The same now | CPU | 107, 105, 111 |
+| Saturated at depth 16, with packed records | CPU | 8.3, 8.4, 9.4 |
+| Without them | CPU | 8.6, 8.4, 9.1 |
+| Unpinned on loopback | Read p99; write p99 | 3.23; 4.05, 1.84; 3.34, 2.05; 4.13 |
+| The same, with a short time slice for the append thread | Read p99; write p99 | 1.39; 2.86, 1.32; 2.83, 4.16; 7.46 |
+
+Stalled disks raise write p99 by a fifth, so the rule that halves the interval was left out. It is the next step if that is too much. The short time slice needs a quieter series.
+
+## The floor
+
+In lease mode, which has no confirmations, an operation costs 42 µs here: 27 on the event loop and 11 for WAL writes. Confirmations at their present pace add 11 µs, and a second event loop 5 to 15.
+So 35 µs is out of reach on this machine without fewer wake-ups for clients' requests. A write's floor is the round trip, one WAL write of 0.5 ms, and 0.3 ms in the proxy and the client.
 
 ## Bytes between zones
 

@@ -18,6 +18,8 @@ use crate::{NodeId, REPLICA_COUNT, Time};
 
 /// The longest that a record waits for others before it is sent to a replica.
 pub(super) const MAX_INTERVAL: Duration = Duration::from_micros(800);
+/// With fewer uncommitted records, a batch would rarely grow, so none waits.
+const MIN_PACED_COUNT: usize = 5;
 /// With this many uncommitted records, the longest interval applies even if all replicas are near.
 const MIN_BACKLOG_COUNT: usize = 64;
 /// A larger batch would save little more.
@@ -31,8 +33,12 @@ impl ReplicaSet {
         });
         round_trips.sort_unstable();
         let [(first, nearest_index), (second, _), _] = round_trips;
-        let has_backlog = self.append_times.len() >= MIN_BACKLOG_COUNT;
-        (nearest_index, if has_backlog { MAX_INTERVAL } else { MAX_INTERVAL.min(second - first) })
+        let interval = match self.append_times.len() {
+            ..MIN_PACED_COUNT => Duration::ZERO,
+            MIN_BACKLOG_COUNT.. => MAX_INTERVAL,
+            _ => MAX_INTERVAL.min(second - first),
+        };
+        (nearest_index, interval)
     }
 
     /// When the replica at `index` of the key must get the records that are queued for it.

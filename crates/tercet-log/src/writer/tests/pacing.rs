@@ -114,7 +114,8 @@ fn each_replica_gets_one_message_per_interval_and_commits_wait_for_half_of_it() 
         assert!(model.wait_for_commits() <= REMOTE_LATENCY + MAX_INTERVAL / 2);
         let interval_count = (WRITE_INTERVAL * 10_000).div_duration_f64(MAX_INTERVAL) as u32;
         for replica in model.replicas.values() {
-            assert!(replica.message_count <= interval_count + 3, "{}", replica.message_count);
+            // The first four records are sent singly.
+            assert!(replica.message_count <= interval_count + 4 + 3, "{}", replica.message_count);
         }
     }
 }
@@ -154,6 +155,15 @@ fn sequential_writes_never_wait() {
 }
 
 #[test]
+fn four_concurrent_writes_never_wait() {
+    let mut model = Model::new(A);
+    for _ in 0..100 {
+        model.write_records(4);
+        assert_eq!(model.wait_for_commits(), REMOTE_LATENCY);
+    }
+}
+
+#[test]
 fn writes_wait_for_no_more_than_one_fast_commit() {
     let (mut model, latency) = (Model::new(A), MAX_INTERVAL / 4);
     [A, B, C].into_iter().for_each(|node| model.set_latency(node, latency));
@@ -179,7 +189,7 @@ fn equally_near_replicas_get_batches_only_from_a_backlog() {
 #[test]
 fn large_batch_is_sent_at_once() {
     let mut model = Model::new(A);
-    model.write_records(1);
+    model.write_records(4);
     model.append_record(1, &[0; 64 << 10]);
     assert_eq!(model.wait_for_commits(), REMOTE_LATENCY);
 }
