@@ -148,3 +148,5 @@ so only ratios below a half count.
 
 A RENAME effect was considered again. Successors that follow only hot keys, a key's history, a restore of one hash tag and the change feed all apply a key's effects without any other key, so each would
 need a second path. A rename logs what creating the value logged, so it at most doubles the cost of building a key and renaming it.
+
+Afterwards, on the suite's new sizes, XPENDING had 1.35 to 2.9. PUBLISH in MULTI or Lua had 1.5 to 1.8 with large messages but for one case, and still 0.3 to 0.7 with small ones, which was not profiled again.
