@@ -23,6 +23,7 @@ pub struct Key {
     pub value_type: String,
     pub deadline_ms: Option<i64>,
     pub string: Bytes,
+    pub document: serde_json::Value,
     pub list: Vec<Bytes>,
     /// Of a hash, set or sorted set: each with its value or score, and its deadline.
     pub members: BTreeMap<Bytes, (Bytes, Option<i64>)>,
@@ -121,6 +122,9 @@ fn read_key(client: &mut ClusterClient, key: &[u8]) -> Option<Key> {
             for ([field, value], deadline) in pairs.iter().zip(deadlines.as_array()?) {
                 state.members.insert(get_bytes(field), (get_bytes(value), get_deadline(deadline)));
             }
+        }
+        "ReJSON-RL" => {
+            state.document = serde_json::from_slice(call("JSON.GET", &[]).as_bytes()?).unwrap()
         }
         "stream" => {
             let command = [b"XINFO", &b"STREAM"[..], key, b"FULL", b"COUNT", b"0"];

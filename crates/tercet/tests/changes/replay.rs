@@ -36,9 +36,45 @@ fn parse_id(id: &str) -> Vec<u64> {
     id.split('-').map(|number| number.parse().unwrap()).collect()
 }
 
+fn parse_document(text: &Value) -> Value {
+    serde_json::from_str(text.as_str().unwrap()).unwrap()
+}
+
+fn apply_document_change(mut target: &mut Value, line: &Value) {
+    let (mut steps, operation) =
+        (Vec::from_iter(iter_items(&line["path"])), line["op"].as_str().unwrap());
+    let removed_name = steps.pop_if(|_| operation == "remove_json");
+    for step in steps {
+        target = match step.as_u64() {
+            Some(index) => &mut target[index as usize],
+            None => &mut target[step.as_str().unwrap()],
+        };
+    }
+    match (operation, target) {
+        ("set_json", target) => *target = parse_document(&line["value"]),
+        ("remove_json", Value::Object(members)) => {
+            _ = members.remove(&get_text(removed_name.unwrap())).unwrap()
+        }
+        ("splice_json", Value::Array(elements)) => {
+            let [offset, count] =
+                ["offset", "count"].map(|name| line[name].as_u64().unwrap() as usize);
+            elements.splice(
+                offset..offset + count,
+                iter_items(&parse_document(&line["value"])).cloned(),
+            );
+        }
+        ("append_json", Value::String(text)) => text.push_str(line["value"].as_str().unwrap()),
+        _ => panic!("the line does not fit its document: {line}"),
+    }
+}
+
 fn add_value(key: &mut Key, value: &Value) {
     if key.value_type == "string" {
         key.string = decode_text(value);
+        return;
+    }
+    if key.value_type == "ReJSON-RL" {
+        key.document = parse_document(value);
         return;
     }
     for element in iter_items(value) {
@@ -145,6 +181,7 @@ fn apply_change(key: &mut Key, line: &Value) {
                 ["last_id", "max_deleted_id"].map(|name| get_text(&line[name]));
             key.entries_added = get_number("entries_added") as i64;
         }
+        name if name.ends_with("_json") => apply_document_change(&mut key.document, line),
         _ => apply_group_change(key, line),
     }
     if is_front {

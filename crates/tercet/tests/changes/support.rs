@@ -5,6 +5,9 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
+use rand::SeedableRng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tercet_differential::{ReferenceProgram, generate_commands};
@@ -120,9 +123,25 @@ pub fn start_backup(cluster: &Cluster, snapshot_interval: &str) -> (Tool, String
     (backup, location)
 }
 
+const DOCUMENT_COMMANDS: [(&str, &str); 12] = [
+    ("JSON.SET", r#"$ {"gold":1,"name":"PADDING","items":[{"count":1}],"flags":{"é\"":true}} NX"#),
+    ("JSON.SET", r#"$.flags.new {"count":18446744073709551615}"#),
+    ("JSON.MERGE", r#"$.flags {"new":null,"other":0.5}"#),
+    ("JSON.NUMINCRBY", "$.items[*].count 2"),
+    ("JSON.STRAPPEND", r#"$.name "\n""#),
+    ("JSON.TOGGLE", "$.flags.*"),
+    ("JSON.ARRAPPEND", r#"$.items {"count":1} "PADDING""#),
+    ("JSON.ARRINSERT", r#"$.items 0 {"count":2} null"#),
+    ("JSON.ARRPOP", "$.items 1"),
+    ("JSON.ARRTRIM", "$.items 1 6"),
+    ("JSON.DEL", "$.items[?(@.count>4)]"),
+    ("JSON.CLEAR", "$.flags.new"),
+];
+
 /// Seeded random commands of every type.
 pub struct Workload {
     client: ClusterClient,
+    random: ChaCha8Rng,
     sessions: Vec<Box<dyn Iterator<Item = tercet_differential::Command>>>,
 }
 
@@ -131,7 +150,11 @@ impl Workload {
         let programs = [ReferenceProgram::Redis, ReferenceProgram::Valkey];
         let create_session =
             |seed: u64| Box::new(generate_commands(seed, programs[seed as usize % 2])) as _;
-        Self { client: cluster.connect(), sessions: (0..40).map(create_session).collect() }
+        Self {
+            client: cluster.connect(),
+            random: ChaCha8Rng::seed_from_u64(1),
+            sessions: (0..40).map(create_session).collect(),
+        }
     }
 
     /// Each command is a transaction, in which it cannot block. It may fail.
@@ -141,6 +164,15 @@ impl Workload {
             self.client.call_until_success(["SET", &key, "the slot has an owner"]);
             for command in session.take(50) {
                 commands.extend([vec![b"MULTI".to_vec()], command, vec![b"EXEC".to_vec()]]);
+            }
+            for _ in 0..10 {
+                let (name, operands) = DOCUMENT_COMMANDS.choose(&mut self.random).unwrap();
+                let words = [*name, &format!("{key}document")].map(str::to_owned).into_iter();
+                // Every other document is too large to be packed.
+                let padding = "x".repeat(seed % 2 * 3000);
+                let words =
+                    words.chain(operands.split(' ').map(|word| word.replace("PADDING", &padding)));
+                commands.push(words.map(String::into_bytes).collect());
             }
             _ = self.client.try_pipeline(key, &Vec::from_iter(commands.iter().map(Vec::as_slice)));
         }
