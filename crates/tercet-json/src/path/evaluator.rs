@@ -13,6 +13,9 @@ use crate::{
 const MAX_RECURSION_DEPTH: usize = 2 * MAX_DEPTH;
 /// Finding an item skips about this many bytes of other items in the time of one step.
 const SKIPPED_BYTES_PER_STEP: usize = 128;
+/// A slice with at most this step iterates over the elements, in blocks of this many matches.
+const MAX_ITERATED_STEP: u64 = 4;
+const SLICE_BLOCK_LENGTH: usize = 64;
 
 type Visit<'f, 'v> = dyn FnMut(Location, Value<'v>) -> Result<()> + 'f;
 
@@ -146,6 +149,24 @@ impl<'b, 'v> Evaluator<'b, 'v> {
                         indexes.zip(items.iter_from(start)).try_for_each(|(index, item)| {
                             self.enter_item(Step::Index(index), segments, item.value, visit)
                         })
+                    }
+                    // A lookup of each would cost more than the budget of small elements permits.
+                    Some(_) if slice.step.unsigned_abs() <= MAX_ITERATED_STEP => {
+                        while let block = Vec::from_iter(indexes.by_ref().take(SLICE_BLOCK_LENGTH))
+                            && let Some(&first) = block.iter().min()
+                        {
+                            self.charge_lookup(items)?;
+                            let values = items.iter_from(first).map(|item| item.value);
+                            let values = values.step_by(slice.step.unsigned_abs() as usize);
+                            let mut values = Vec::from_iter(values.take(block.len()));
+                            if slice.step < 0 {
+                                values.reverse();
+                            }
+                            for (index, value) in block.into_iter().zip(values) {
+                                self.enter_item(Step::Index(index), segments, value, visit)?;
+                            }
+                        }
+                        Ok(())
                     }
                     _ => indexes.try_for_each(|index| {
                         self.select_item(Step::Index(index), segments, items, visit)

@@ -78,6 +78,21 @@ fn ordinary_queries_fit_the_budget_of_a_dense_document() {
 }
 
 #[test]
+fn slice_with_a_step_fits_the_budget_of_an_array_of_digits() {
+    let digits = Vec::from_iter((0..50_001).map(|index| index % 10));
+    let text = format!("[{}]", join_items(digits.len(), |index| digits[index].to_string()));
+    for step in [-9, -3, -2, -1, 2, 3, 9_i32] {
+        let mut expected = digits.clone();
+        if step < 0 {
+            expected.reverse();
+        }
+        let expected = Vec::from_iter(expected.into_iter().step_by(step.unsigned_abs() as usize));
+        let expected = join_items(expected.len(), |index| expected[index].to_string());
+        assert!(select_values(&text, &format!("$[::{step}]")).unwrap() == expected, "step {step}");
+    }
+}
+
+#[test]
 fn location_of_each_match_of_a_random_path_selects_that_match() {
     let tokens = Vec::from_iter(
         r#". .. .a .* [0] [-1] [ ] [? ( ) @ $ , : 1 - 'a' "\u00e9" ' \ é == < && ! length( match( =~"#.split(' '),
