@@ -35,3 +35,5 @@ Comparing the standby's complete time with the time of the command would trust t
 waits for its last commit. An exporter that has seen the demotion marks its next complete time as final. A promotion accepts only a mark that was written while it waited, since the source can be promoted again.
 
 The way back is a full copy. Resuming from the promotion's positions would need them stored, and the new source's log retained, until the reverse export starts.
+
+**Wrong guess:** the command that applies effects can also read the markers. It may add data, so a source with full disks could not be demoted. Reading has its own subcommand.

@@ -46,7 +46,7 @@ pub struct ExportArgs {
     #[arg(long, value_name = "LIST", value_delimiter = ',', conflicts_with_all = ["rdb", "verify"])]
     pub(crate) copy: Vec<MetadataKind>,
 
-    /// Any node of a Redis or Valkey cluster to keep up to date until SIGUSR1 requests the cut-over, or of a Tercet cluster to make a standby
+    /// Any node of a Redis or Valkey cluster to keep up to date until SIGUSR1 requests the cut-over, or of a Tercet cluster to make a standby. Of several, separated by commas, the first that answers is used
     #[arg(long, value_name = "HOST:PORT", conflicts_with = "rdb")]
     pub(crate) target: Option<String>,
 

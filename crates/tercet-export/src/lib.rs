@@ -50,6 +50,8 @@ async fn select_mode(args: &ExportArgs) -> Result<()> {
             let source = Source { archive: args.fallback.open_location().await?, ..source };
             let connector = args.target_access.create_connector()?;
             let describe_failure = || format!("cannot use --target {address}");
+            let address =
+                connector.find_reachable_address(address).await.with_context(describe_failure)?;
             let read_info = async { Info::read(&mut connector.connect(address).await?).await };
             let info = read_info.await.with_context(describe_failure)?;
             if info.find_field("server_name") == Some("tercet") {

@@ -131,6 +131,18 @@ impl Connector {
         Ok(connection)
     }
 
+    /// Returns the first of the comma-separated `addresses` that accepts a connection.
+    pub async fn find_reachable_address<'a>(&self, addresses: &'a str) -> Result<&'a str> {
+        let mut result = Ok(addresses);
+        for address in addresses.split(',') {
+            result = self.connect(address).await.map(|_| address);
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
+    }
+
     async fn open_stream(&self, address: &str) -> Result<Box<dyn Stream>> {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;

@@ -37,7 +37,7 @@ pub struct ChangesArgs {
     #[command(flatten)]
     pub(super) fallback: FallbackArgs,
 
-    /// Append to a stream on this Redis, Valkey or Tercet server, or in its cluster, instead of printing
+    /// Append to a stream on this Redis, Valkey or Tercet server, or in its cluster, instead of printing. Of several nodes, separated by commas, the first that answers is used
     #[arg(long, value_name = "HOST:PORT", requires = "stream")]
     pub(super) target: Option<String>,
 

@@ -56,8 +56,10 @@ fn encode_positions(positions: BTreeMap<Slot, Position>) -> Fields {
 impl StreamOutput {
     pub async fn connect(access: &TargetArgs, address: &str, stream: &str) -> Result<Self> {
         let slot = hash_slot(stream.as_bytes());
+        let connector = access.create_connector()?;
+        let address = connector.find_reachable_address(address).await?;
         let output = Self {
-            client: ClusterClient::connect(access.create_connector()?, address).await?,
+            client: ClusterClient::connect(connector, address).await?,
             stream: stream.to_owned(),
             state_key: format!("{STATE_KEY_PREFIX}{{{}}}:{stream}", find_slot_tag(slot)),
             generation: None,

@@ -1,4 +1,4 @@
-//! `STANDBY APPLY marker role-id expected new effects`, the only write that a standby accepts.
+//! The subcommands of STANDBY that use a slot's marker key. They are the only writes that a standby accepts.
 
 use tercet_data::effect::{Effect, EffectClass, Opcode, decode_effects};
 use tercet_data::{ExpiryUpdate, SlotTable};
@@ -19,6 +19,14 @@ pub fn check_standby_id(standby_id: Option<u64>, argument: &[u8]) -> CommandResu
         return Ok(());
     }
     Err(CommandError::Coded("NOTSTANDBY The cluster does not have this role".into()))
+}
+
+/// Replies with the marker's value, also while memory or storage is full.
+pub(crate) fn execute_get(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    check_standby_id(context.standby_id, arguments[MARKER_INDEX + 1])?;
+    let marker = context.transaction.get_string(arguments[MARKER_INDEX])?;
+    context.reply.write_bulk(marker.unwrap_or_default());
+    Ok(())
 }
 
 /// If the marker has the expected value, applies the effects and sets the new one. Replies with the marker's

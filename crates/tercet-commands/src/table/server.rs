@@ -238,11 +238,14 @@ pub(super) fn define_groups() -> Vec<Group> {
             define_container("standby").with_subcommands(vec![
                 CommandSpec::new("standby|apply", 7, "write denyoom admin noscript no_multi", Handler::Data(standby::execute_apply))
                     .with_keys(Index(2), "RW access update").with_residency(Residency::Effects).with_difference(FOR_EXPORT),
+                // As a write, it waits for the slot's uncommitted records.
+                CommandSpec::new("standby|get", 4, "write admin noscript no_multi", Handler::Data(standby::execute_get))
+                    .with_keys(Index(2), "RW access").with_difference(FOR_EXPORT),
                 define_help("standby|help", "loading stale"),
                 define_server("standby|metadata", 5, "admin noscript no_multi", StandbyMetadata).with_difference(FOR_EXPORT),
                 define_server("standby|report", 6, "admin noscript no_multi", StandbyReport).with_difference(FOR_EXPORT),
                 define_server("standby|role", -2, "admin noscript no_multi", StandbyRole).with_difference("Only in Tercet. Returns the cluster's ID and its [standby role](standby.md), or an empty string if it has never had one."),
-            ]),
+            ]).with_min_version(LATER_COMMANDS_VERSION),
             define_container("latency").with_subcommands(vec![
                 define_server("latency|doctor", 2, "admin noscript loading stale", LatencyDoctor).with_tips("nondeterministic_output request_policy:all_nodes response_policy:special").with_difference("The text differs."),
                 define_server("latency|graph", 3, "admin noscript loading stale", LatencyGraph).with_tips("nondeterministic_output request_policy:all_nodes response_policy:special").with_difference("The text differs."),

@@ -59,7 +59,7 @@ const CHEAP_COMMANDS: &str = "\
 /// ones, `e` has expired fields and a live one, and `w` is a string of 10 KB.
 const OTHER_COMMANDS: &str = "\
     append s v|setrange d 99999999 v|setbit d 999999999 1|bitfield d set u8 #99999999 1|bitcount s|\
-    bitpos s 1|bitop not d s|getdel s|getex s|getset s v|set s v get|delifeq s v|standby apply s 1 a b c|incrbyfloat s 1|lcs w w|\
+    bitpos s 1|bitop not d s|getdel s|getex s|getset s v|set s v get|delifeq s v|standby apply s 1 a b c|standby get s 1|incrbyfloat s 1|lcs w w|\
     copy z d|rename z d|renamenx z d|dump z|restore d 0 v|sort l|sort_ro small get s get s|sort_ro z alpha|\
     hgetall h|hkeys h|hvals h|hrandfield h 99999999|hscan h 0 count 99999999|hget e 1|hlen e|copy e d|xadd e * f v|\
     sort small by {small}* get {small}* store d|\

@@ -274,7 +274,7 @@ impl Execution {
         arguments: &[&[u8]],
         reply: &mut ReplyWriter,
     ) -> Outcome {
-        if self.standby_id.is_some() && spec.is_write() && spec.name != "standby|apply" {
+        if self.standby_id.is_some() && spec.is_write() && spec.get_root_name() != "standby" {
             self.internal_error.insert(make_write_error().into()).write_to(reply);
             return Outcome::Failed;
         }

@@ -37,7 +37,7 @@ fn every_data_command_matches_its_reference() {
                 // No reference server has the module. The conformance suites test these.
                 || spec.group == "json"
                 // Only Tercet has it. The tests of standbys cover it.
-                || spec.name == "standby|apply",
+                || spec.get_root_name() == "standby",
             "{} never succeeded",
             spec.name
         );

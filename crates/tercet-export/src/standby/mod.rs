@@ -227,13 +227,15 @@ impl Export<'_> {
     fn format_progress(&self) -> String {
         let positions = self.writer.get_positions();
         let (copied_count, slot_count) = (positions.values().flatten().count(), positions.len());
-        match self.complete_time.get().filter(|_| copied_count == slot_count) {
-            None => format!("Copying: {copied_count} of {slot_count} slots."),
-            Some(time) => format!(
-                "Following: {} records, lag {} ms.",
-                self.writer.record_count.load(Relaxed),
-                time.elapsed().as_millis()
-            ),
+        let record_count = self.writer.record_count.load(Relaxed);
+        match self.complete_time.get() {
+            _ if copied_count < slot_count => {
+                format!("Copying: {copied_count} of {slot_count} slots.")
+            }
+            None => format!("Catching up: {record_count} records."),
+            Some(time) => {
+                format!("Following: {record_count} records, lag {} ms.", time.elapsed().as_millis())
+            }
         }
     }
 }

@@ -12,9 +12,6 @@ use tercet_resp::Value;
 
 use super::marker::{Contents, Marker, PROMOTION_RUN_ID};
 
-/// No marker has this value, so a call that expects it only reads.
-const UNUSED_MARKER: &str = "?";
-
 #[derive(Debug, thiserror::Error)]
 #[error("the standby is being promoted")]
 pub struct Promoted;
@@ -73,11 +70,11 @@ impl Target {
                 };
                 return Ok(replies.iter().map(get_last).collect());
             };
-            if !error.starts_with("NOTSTANDBY") {
+            if !error.starts_with("NOTSTANDBY") && !error.starts_with("OOM") {
                 bail!("the standby has refused a request: {error}");
             }
             match read_role(&self.client, None).await?.1 {
-                // That node has yet to learn of the role.
+                // That node has yet to learn of the role, or to evict keys.
                 Some(role) if role.id == self.role_id => {
                     retry.wait_after(io::Error::other(error).into()).await?
                 }
@@ -93,9 +90,8 @@ impl Target {
         slots: impl Iterator<Item = Slot>,
     ) -> Result<BTreeMap<Slot, String>> {
         let create_call = |slot| {
-            let mut pipeline = Pipeline::new(slot);
-            self.add_call(&mut pipeline, UNUSED_MARKER, UNUSED_MARKER, &[]);
-            pipeline
+            let (key, role_id) = (format_export_marker_key(slot), self.role_id.to_string());
+            Pipeline::from_command(slot, &["STANDBY", "GET", &key, &role_id].map(str::as_bytes))
         };
         let calls = Vec::from_iter(slots.map(create_call));
         Ok(calls.iter().map(|call| call.slot).zip(self.execute_calls(&calls).await?).collect())

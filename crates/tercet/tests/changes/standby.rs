@@ -231,8 +231,11 @@ fn unplanned_promotion_keeps_prefixes_and_fences_the_exporter() {
 
 #[test]
 fn undone_demotion_does_not_permit_a_promotion() {
-    let [source, standby] = start_two_clusters();
-    let mut exporter = start_export(&source, &standby, &[]);
+    let [mut source, standby] = start_two_clusters();
+    // Nothing listens on the first address.
+    let addresses = format!("127.0.0.1:{},{}", source.allocate_port(), get_address(&standby));
+    let mut exporter = Tool::spawn(&source, &["export", "--target", &addresses]);
+    exporter.wait_for_text("Following");
     source.run_command(&["demote"]);
     let (mut client, marker_key) = (standby.connect(), tercet_loader::format_export_marker_key(0));
     wait_until("the final progress", DEFAULT_TIMEOUT, || {
@@ -369,4 +372,22 @@ fn slot_that_differs_is_copied_again() {
     call_all(&mut client, &["RPUSH list 2"]);
     exporter.wait_for_text("the standby differs from the source");
     wait_for_reply(&mut standby_client, "LLEN list", Value::Integer(2));
+}
+
+#[test]
+fn cluster_with_full_disks_can_be_demoted() {
+    let cluster =
+        Cluster::builder().compute_nodes(1).env("TERCET_MAX_DISK_USAGE", "256MiB").start();
+    let (mut client, value) =
+        (cluster.connect(), Vec::from_iter(rand::random_iter::<u8>().take(1 << 20)));
+    let mut keys = (0..).map(|index| format!("key:{index}"));
+    wait_until("DISKFULL", DEFAULT_TIMEOUT, || {
+        let mut set = |value: &[u8]| {
+            client.call_until_success([b"SET", keys.next().unwrap().as_bytes(), value])
+        };
+        [set(&value), set(b"")]
+            .iter()
+            .all(|reply| reply.as_error().is_some_and(|error| error.starts_with("DISKFULL")))
+    });
+    cluster.run_command(&["demote"]);
 }
