@@ -48,7 +48,7 @@ Uniform GETs of 1.5M flushed keys on a cold compute node, for 8 s, one run each.
 Hedges were lowered from a tenth of the fetches to a twentieth, to stay below 1.1.
 
 **Only 52 to 75% of those reads were in the owner's zone**, on a busy machine. An unused replica's latency decays to its round trip, so it looked faster than any real disk. Up to 2 ms of the local replica's usual
-latency are now ignored.
+latency are now ignored, and 91% stayed in the zone in one run with a load average of 110. The rest leave it while it is late.
 
 **A hot key cost a read in every section that had it**, because a range of hashes cannot stop at a replacement. Storage now finds the newest key of the range, and reads only that: one page in place of five for a key that five flushes have.
 

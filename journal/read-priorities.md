@@ -20,7 +20,7 @@ In the model of `scheduler/read_tests.rs`, six threads use 86 to 94% of a volume
 Each priority leaves the lower ones 1% of the reads.
 
 **Floors starved the fetches.** Compaction and log reads may pass higher priorities at a multiple of the append rate. An independent test (model-run) had appends for which that exceeded the disk, and no fetch
-was admitted for 40 s. A floor now takes at most a third of the rate, and fetches always get half of the reads.
+was admitted for 40 s. A floor now takes at most a third of the rate, and fetches always get half of the reads. With half of that test's players, a silent zone then took 0.40 s to recover from, without collateral.
 
 ## A cold takeover
 
@@ -37,7 +37,8 @@ cannot fill three queues of 25 ms. It is now also short while hot keys load, sin
 | 3.45, 3.60, 3.30 | 2.55, 2.75, 2.55 | 42,000, 47,000, 44,000 |
 
 The target of no collateral is **missed**. The other slots' requests wait for a connection in the generator. At a fifteenth of the load with the same 1,000 connections, no window was late during the recovery, which took 4.1 s.
-At a quarter of the load, on a busy machine, recovery fell from 13.4 to 5.2 s with this work, and collateral from 10.2 to 3.9 s (one run each).
+At a quarter of the load, on a busy machine, recovery fell from 13.4 to 5.2 s with this work, and collateral from 10.2 to 3.9 s (one run each). The cap on floors did not change that (5.8 and 3.4 s).
+What occupies the connections was not found: in one such run, fetches took 3 to 6 ms, which explains only 4 to 8 of a node's 41 connections.
 
 **Scans keep a sixth of the reads while fetches are refused**, although hot keys have priority. Operations and bytes are separate limits, and one scan read has about 2.6 hot keys of the `population` workload.
 
