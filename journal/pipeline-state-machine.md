@@ -65,7 +65,7 @@ With transactions, WATCH, scripts, partial requests, paused and stopping nodes a
 |---|---|
 | With the new requests and faults | 17 |
 | Also with random lease durations, writes that change nothing, idle clients, and a check that reads do not go back | 27 |
-| Also with 15 fixed sequences | 43 |
+| Also with fixed sequences | 43 |
 
 Random runs seldom need the last 16. Some only narrow a known issue, whose trigger the runs avoid. Others avoid an error, or back up another safeguard.
 The remaining one was redundant, and is deleted: a failure pass searched the pending replies for a preceding write, which each reply records when it starts.

@@ -97,6 +97,14 @@ fn unconfirmed_read_refuses_a_later_one_that_has_started() {
     }
 }
 
+/// The library scatters the writes that were refused behind that read.
+#[test]
+fn unconfirmed_read_opens_a_retry_window() {
+    let mut run = Run::new(GLIDE);
+    run.start_fault(StorageOutage, 0, 320).send(&[(Read, 0)]).advance(400);
+    run.send(&[(Write, 0)]).advance(100).assert_codes("CLUSTERDOWN UNKNOWNOUTCOME");
+}
+
 /// A pending reply does not show whether its request was a write that changed nothing.
 #[test]
 fn unconfirmed_request_refuses_a_message() {

@@ -5,7 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_until};
+use tercet_testkit::{
+    Cluster, ClusterClient, DEFAULT_TIMEOUT, NodeIndex, Role, wait_for_value, wait_until,
+};
 
 use crate::forwarding::count_forwarded_commands;
 use crate::support::{Client, drain_owner};
@@ -24,7 +26,16 @@ fn connect_to_others(cluster: &Cluster, library: &str) -> Vec<(NodeIndex, Client
 
 /// Returns the client of the node that owns `a`, and that of another.
 fn select_clients(cluster: &Cluster, mut clients: Vec<(NodeIndex, Client)>) -> [Client; 2] {
-    let owner = cluster.find_owner("a");
+    let get_address = |index| cluster.node(index).address.clone();
+    // Each node gets a new map at its own time.
+    let owner = wait_for_value("the nodes agree on the new owner", DEFAULT_TIMEOUT, || {
+        let find_owner = |&(index, _): &(_, _)| {
+            ClusterClient::new(vec![get_address(index)]).find_owner_address("a").ok()
+        };
+        let owners = Vec::from_iter(clients.iter().map(find_owner));
+        let mut indexes = clients.iter().map(|client| client.0);
+        indexes.find(|&index| owners.iter().all(|owner| *owner == Some(get_address(index))))
+    });
     clients.sort_by_key(|&(index, _)| index != owner);
     let mut clients = clients.into_iter().map(|(_, client)| client);
     [(); 2].map(|()| clients.next().unwrap())
