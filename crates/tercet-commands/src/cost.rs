@@ -3,7 +3,7 @@
 //! A command is charged for all of its keys, unless [`Extent::from_name`] knows a lower bound. So an
 //! omission makes a command slower, and never blocks an event loop.
 
-use tercet_data::{End, KeySize, SlotTable, ValueView};
+use tercet_data::{End, KeySize, MAX_STRING_BYTES, SlotTable, ValueView};
 use tercet_resp::parse_integer;
 
 use crate::arguments::resolve_index_range;
@@ -376,17 +376,22 @@ impl<'a> Estimate<'a> {
         };
         let parse_offset =
             |argument: &[u8]| parse_integer(argument).map_or(0, |offset| offset.max(0) as usize);
+        // A command refuses an offset past the limit before it allocates.
+        let check_offset = |offset: usize| if offset < MAX_STRING_BYTES { offset } else { 0 };
         let end = match (self.spec.name, self.arguments) {
             ("append", [_, _, bytes]) => length + bytes.len(),
-            ("setrange", [_, _, offset, bytes]) => parse_offset(offset) + bytes.len(),
-            ("setbit", [_, _, offset, _]) => parse_offset(offset) / 8 + 1,
-            // In BITFIELD, an offset follows a type, and `#` multiplies it by at most 8 bytes.
+            ("setrange", [_, _, offset, bytes]) => check_offset(parse_offset(offset)) + bytes.len(),
+            ("setbit", [_, _, offset, _]) => check_offset(parse_offset(offset) / 8) + 1,
+            // In BITFIELD, an offset follows a type, and `#` multiplies it by the type's width.
             (_, arguments) => (arguments[2..].windows(2))
                 .filter(|pair| matches!(pair[0], [b'i' | b'u' | b'I' | b'U', b'0'..=b'9', ..]))
                 .map(|pair| match pair[1] {
-                    [b'#', index @ ..] => parse_offset(index).saturating_mul(8).saturating_add(8),
-                    offset => parse_offset(offset) / 8 + 9,
+                    [b'#', index @ ..] => {
+                        parse_offset(index).saturating_mul(parse_offset(&pair[0][1..]))
+                    }
+                    offset => parse_offset(offset),
                 })
+                .map(|bit_offset| check_offset(bit_offset / 8) + 9)
                 .fold(0, usize::max),
         };
         // The memory includes headers and the key.

@@ -1,7 +1,7 @@
 //! Bounds the memory that a command allocates beyond its request and its reply, so that the node can
 //! reserve it first. The factors are from measurements (journal/memory-plan.md).
 
-use tercet_data::{KeySize, SlotTable};
+use tercet_data::{KeySize, MAX_STRING_BYTES, SlotTable};
 
 use crate::cost::Extent;
 use crate::handlers::sort::count_sort_candidates;
@@ -44,7 +44,9 @@ impl CommandSpec {
                 let memory_bytes = size.memory_bytes.min(element_count * size.element_bytes);
                 charge_key(KeySize { element_count, memory_bytes, ..size })
             }),
-            (Extent::StringGrowth | Extent::Product, _) => estimate_cost(),
+            (Extent::StringGrowth, _) => estimate_cost(),
+            // LCS refuses a larger table.
+            (Extent::Product, _) => estimate_cost().min(MAX_STRING_BYTES),
             (Extent::Payload, _) => arguments[3].len() * STORED_COPY_COUNT,
             (_, "zrangestore" | "spop" | "srandmember" | "zrandmember" | "hrandfield") => {
                 let total_bytes = sizes.flatten().map(charge_key).sum::<usize>();

@@ -54,6 +54,16 @@ fn result_that_cannot_fit_is_refused_and_changes_nothing() {
 }
 
 #[test]
+fn offset_is_charged_only_for_the_string_that_it_can_create() {
+    let (_cluster, mut client) = start_small_node();
+    client.assert_replies(
+        "SETRANGE k 9000000000 x\nSETBIT k 9000000000 1\nBITFIELD k SET u8 #9000000000 1",
+        "-ERR string exceeds... | -ERR bit offset... | -ERR bit offset...",
+    );
+    client.assert_replies("BITFIELD k SET u1 #60000000 1\nSTRLEN k", "[0] | 7500001");
+}
+
+#[test]
 fn payload_that_expands_beyond_the_memory_is_refused() {
     let (cluster, mut client) = start_small_node();
     push_elements(&mut client, "small", 100_000);
