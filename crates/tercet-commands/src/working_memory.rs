@@ -1,6 +1,8 @@
 //! Bounds the memory that a command allocates beyond its request and its reply, so that the node can
 //! reserve it first. The factors are from measurements (journal/memory-plan.md).
 
+use std::collections::HashSet;
+
 use tercet_data::{KeySize, MAX_STRING_BYTES, SlotTable};
 
 use crate::cost::Extent;
@@ -28,7 +30,10 @@ impl CommandSpec {
             size.memory_bytes * copy_count + size.element_count * ELEMENT_OVERHEAD_BYTES
         };
         let keys = self.get_keys_with_flags(arguments);
-        let sources = keys.filter(|(_, flags)| flags.contains(KeyFlags::ACCESS));
+        // A repeated source adds nothing to the result.
+        let mut seen_keys = HashSet::new();
+        let sources =
+            keys.filter(|&(key, flags)| flags.contains(KeyFlags::ACCESS) && seen_keys.insert(key));
         let mut sizes = sources.map(|(key, _)| table.measure_key(key, now_ms));
         // These costs count the bytes that are copied, and more than the overhead for each element.
         let estimate_cost = || self.estimate_cost(table, now_ms, arguments);
