@@ -36,6 +36,9 @@ pub trait SlotStore: Send + Sync {
     /// Executes the slot's commands from now on. If its table was abandoned, it stays unserved.
     fn serve_slot(&self, log: Arc<SlotLog>) -> BoxFuture<'_, ()>;
 
+    /// Call before slots are held for a change of owner that was not planned.
+    fn record_takeover(&self);
+
     /// Call once the slot has left, ahead of [`Self::remove_slot`]. Clients are redirected even if
     /// that has to wait for the lock.
     fn announce_removal(&self, slot: Slot);

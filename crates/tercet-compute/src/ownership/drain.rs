@@ -175,7 +175,7 @@ impl Drain {
         owner.is_some_and(|owner| owner.epoch > log.epoch())
     }
 
-    fn is_change_planned(&self, slot: Slot) -> bool {
+    pub fn is_change_planned(&self, slot: Slot) -> bool {
         self.controller.get_topology().slots.get(slot).is_some_and(Placement::is_change_planned)
     }
 

@@ -305,6 +305,10 @@ impl Manager {
             held_logs: Vec::new(),
             is_delayed: false,
         };
+        // A node that resumes can get the topology before a replica reports the later epoch.
+        if !range.iter().all(|slot| drain.is_change_planned(slot)) {
+            self.slots.record_takeover();
+        }
         if !drain.must_postpone_holds(&logs) {
             return self.hold_slots(drain, logs);
         }

@@ -78,6 +78,10 @@ impl SlotStore for Slots {
         })
     }
 
+    fn record_takeover(&self) {
+        self.last_loss_time.store(read_time());
+    }
+
     fn announce_removal(&self, slot: Slot) {
         self.pending_removals.lock().entry(slot).or_insert_with(read_time);
     }
@@ -86,7 +90,7 @@ impl SlotStore for Slots {
         Box::pin(async move {
             let mut state = self.lock_for_change(slot).await;
             if self.is_served(slot) {
-                self.last_loss_time.store(read_time());
+                self.record_takeover();
             }
             self.subscriptions.has_foreign_channel.notify_one();
             let log = state.owned.as_ref().map(|owned| &owned.log);

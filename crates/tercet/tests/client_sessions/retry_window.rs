@@ -17,10 +17,18 @@ const REFUSED: &str = "-UNKNOWNOUTCOME Slot 15495 has just recovered from a fail
 
 /// Connects to each node that does not own `a`.
 fn connect_to_others(cluster: &Cluster, library: &str) -> Vec<(NodeIndex, Client)> {
+    connect_version_to_others(cluster, library, "6.2.0")
+}
+
+fn connect_version_to_others(
+    cluster: &Cluster,
+    library: &str,
+    version: &str,
+) -> Vec<(NodeIndex, Client)> {
     let owner = cluster.find_owner("a");
     let others = cluster.find_nodes(Role::Compute).into_iter().filter(|&index| index != owner);
     let connect =
-        |index| Client::connect(&cluster.node(index).address).set_library(library, "6.2.0");
+        |index| Client::connect(&cluster.node(index).address).set_library(library, version);
     others.map(|index| (index, connect(index))).collect()
 }
 
@@ -83,7 +91,8 @@ fn only_writes_of_retrying_libraries_for_the_slots_of_a_takeover_are_refused() {
 #[test]
 fn late_writes_of_an_old_connection_are_refused_only_if_they_may_have_been_scattered() {
     let cluster = Cluster::start();
-    let clients = [(); 4].map(|()| connect_to_others(&cluster, "ioredis"));
+    // After a takeover, one read of version 6 gets a MOVED that names the same node.
+    let clients = [(); 4].map(|()| connect_version_to_others(&cluster, "ioredis", "5.11.1"));
     kill_owner(&cluster);
     let [mut reader, mut single, mut burst, mut transaction] = clients.map(|clients| {
         let [client, _] = select_clients(&cluster, clients);
