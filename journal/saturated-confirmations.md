@@ -26,6 +26,7 @@ There a node has only 167 requests, so a loop soon has nothing but replies that 
 
 **Kept:** the interval is half of the time that the last request had queued in its socket, and at most what the saturation allows. The queue is then long enough to keep the
 loop busy until the next round. On one node, the wake-ups of the lease threads per operation at depth 16 fell from 0.016 to 0.006.
+Three later runs of the reference cluster did not confirm the prototype's gain: they needed 7.8, 9.8 and 9.8 µs at depth 16. That build had other changes too, and was not run without the rule.
 
 ## Why the targets are out of reach
 
@@ -56,3 +57,4 @@ then depend on the wall clock, and on how the kernel merges the timestamps of co
 | With generator threads that yield when idle | 2.7, 1.4 | 9.5, 1.6 |
 
 Neither change was kept. Short slices let those threads preempt the lease thread, whose wait for a core grew by half.
+A later build had 2.7 to 3.2 and 1.8 to 2.2 ms without pinning, and 0.9 to 1.0 with it. The cause of that rise is not known.
