@@ -15,6 +15,10 @@ impl Part {
         position * u64::from(self.count) + u64::from(self.index)
     }
 
+    pub fn contains(self, item_index: u64) -> bool {
+        item_index % u64::from(self.count) == u64::from(self.index)
+    }
+
     pub fn count_items(self, total_count: u64) -> u64 {
         total_count.saturating_sub(self.index.into()).div_ceil(self.count.into())
     }

@@ -171,9 +171,10 @@ pub struct LoadConfig {
     #[arg(long, value_name = "TIME")]
     pub start_at: Option<humantime::Timestamp>,
 
-    /// Preload only this part of the data set; other machines write the other parts
-    #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
-    pub preload_part: crate::part::Part,
+    /// Do only this part of the preload, and of population's logins and logouts; other machines do
+    /// the other parts
+    #[arg(long, visible_alias = "preload-part", value_name = "INDEX/COUNT", default_value = "0/1")]
+    pub part: crate::part::Part,
 
     /// Preload only the keys in these slots, and connect only to their owners
     #[arg(long, value_name = "FIRST-LAST", default_value = "0-16383", value_parser = parse_slot_range)]

@@ -232,12 +232,12 @@ impl WorkloadConfig {
         if !self.population.population {
             return Ok(());
         }
-        Population::new(self, endpoint)?.start_sessions(endpoint, load)
+        Population::new(self, endpoint, load.part)?.start_sessions(endpoint, load)
     }
 
     pub fn measure(&self, run: &Run) -> anyhow::Result<Report> {
         let report = if self.population.population {
-            run.execute(&Population::new(self, run.endpoint)?)?
+            run.execute(&Population::new(self, run.endpoint, run.config.part)?)?
         } else if self.commands.is_empty() {
             run.execute(&Game::new(self, run.endpoint)?)?
         } else {

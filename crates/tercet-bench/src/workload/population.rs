@@ -18,6 +18,7 @@ use super::preload::{DataSet, write_data_set};
 use super::text::{Text, ValuePool, format_integer, format_name, hash_pair};
 use super::{Replies, Round, Routing, Workload, WorkloadConfig, require};
 use crate::generator::{Endpoint, LoadConfig, Run};
+use crate::part::Part;
 
 const FRIEND_COUNT: u32 = 100;
 const HISTORY_ENTRY_COUNT: u32 = 100;
@@ -256,6 +257,8 @@ pub(super) struct Population {
     game: Game,
     data: PopulationData,
     sessions: Sessions,
+    /// The sessions that this generator starts and ends. It uses all online players.
+    part: Part,
     login_count: AtomicU64,
     /// Counts the sessions that have ended, plus the number of online players.
     logout_count: AtomicU64,
@@ -264,12 +267,12 @@ pub(super) struct Population {
 }
 
 impl Population {
-    pub fn new(config: &WorkloadConfig, endpoint: &Endpoint) -> anyhow::Result<Self> {
+    pub fn new(config: &WorkloadConfig, endpoint: &Endpoint, part: Part) -> anyhow::Result<Self> {
         let (game, sessions) = (Game::new(config, endpoint)?, Sessions::new(config));
         let [login_count, logout_count] = [sessions.count_started(); 2].map(AtomicU64::new);
         let last_players = (0..SLOT_COUNT).map(|_| AtomicU64::new(0)).collect();
         let data = PopulationData::new(config);
-        Ok(Self { game, data, sessions, login_count, logout_count, last_players })
+        Ok(Self { game, data, sessions, part, login_count, logout_count, last_players })
     }
 
     pub fn preload(
@@ -309,9 +312,12 @@ impl Population {
     }
 }
 
-/// Returns the old value of `counter`, if it was below `limit` and has been incremented.
-fn increment_below(counter: &AtomicU64, limit: u64) -> Option<u64> {
-    counter.fetch_update(Relaxed, Relaxed, |count| (count < limit).then_some(count + 1)).ok()
+/// Advances `counter` past the next session of `part` and returns that session, or to `limit` if
+/// none is below it.
+fn take_session(counter: &AtomicU64, limit: u64, part: Part) -> Option<u64> {
+    let increment = |count| (count < limit).then_some(count + 1);
+    std::iter::from_fn(|| counter.fetch_update(Relaxed, Relaxed, increment).ok())
+        .find(|&session| part.contains(session))
 }
 
 impl Workload for Population {
@@ -324,11 +330,11 @@ impl Workload for Population {
     fn generate(&self, rng: &mut SmallRng) -> Option<(Operation, Routing)> {
         let Self { sessions, login_count, logout_count, .. } = self;
         let route = |player, is_write| Routing::new(get_player_slot(player), is_write);
-        if let Some(count) = increment_below(logout_count, login_count.load(Relaxed)) {
+        if let Some(count) = take_session(logout_count, login_count.load(Relaxed), self.part) {
             let player = sessions.get_player(count - sessions.online_count);
             return Some((Operation::Logout { player }, route(player, true)));
         }
-        if let Some(session) = increment_below(login_count, sessions.count_started()) {
+        if let Some(session) = take_session(login_count, sessions.count_started(), self.part) {
             let player = sessions.get_player(session);
             return Some((self.create_login(player), route(player, false)));
         }
@@ -425,5 +431,23 @@ impl DataSet for Logins<'_> {
 
     fn get_pipeline_depth(&self) -> usize {
         4
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_session_belongs_to_one_part_and_all_counters_reach_the_limit() {
+        let take_sessions = |index| {
+            let (counter, part) = (AtomicU64::new(10), Part { index, count: 3 });
+            let sessions = Vec::from_iter(std::iter::from_fn(|| take_session(&counter, 15, part)));
+            (sessions, counter.into_inner())
+        };
+        assert_eq!(
+            [0, 1, 2].map(take_sessions),
+            [(vec![12], 15), (vec![10, 13], 15), (vec![11, 14], 15)]
+        );
     }
 }

@@ -84,7 +84,7 @@ pub(super) fn write_data_set(
     data_set: &impl DataSet,
 ) -> anyhow::Result<()> {
     let pipeline = data_set.get_pipeline_depth().try_into()?;
-    let data_set = &(data_set, load.preload_part);
+    let data_set = &(data_set, load.part);
     let config = LoadConfig {
         rate: 0,
         duration: Duration::from_hours(24),
