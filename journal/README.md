@@ -138,6 +138,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [Handler costs beside Valkey's](commands-handler-costs.md)
 - [Traffic per operation](sizing-traffic.md)
 - [What broke at each size](scale-rehearsals.md)
+- [The customer's size on separate machines](full-size.md)
 
 ## Tools and operation
 
