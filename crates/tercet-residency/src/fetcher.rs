@@ -19,7 +19,7 @@ use tercet_data::effect::DigestBuilder;
 use tercet_log::message::{
     ReadClass, ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse, RejectionReason,
 };
-use tercet_log::{NodeId, REPLICA_COUNT, Time};
+use tercet_log::{Lsn, NodeId, REPLICA_COUNT, Time};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(1);
@@ -43,8 +43,14 @@ const WINDOW_DOUBLING_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Fetched {
-    Effects(Vec<Bytes>),
-    Large { estimated_bytes: u64 },
+    /// The key's state at `lsn`.
+    Effects {
+        chunks: Vec<Bytes>,
+        lsn: Lsn,
+    },
+    Large {
+        estimated_bytes: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -172,7 +178,7 @@ struct Fetch<T> {
     attempts: [Attempt; REPLICA_COUNT],
     start_time: Time,
     /// The unconfirmed answers, which differ from each other.
-    answers: Vec<Vec<Bytes>>,
+    answers: Vec<(Vec<Bytes>, Lsn)>,
     confirmation: Option<Confirmation>,
 }
 
@@ -297,7 +303,9 @@ impl<T> Fetcher<T> {
                     continue;
                 }
                 ReadItem::LargeKey { estimated_bytes, .. } => Fetched::Large { estimated_bytes },
-                ReadItem::SnapshotEnd { .. } => Fetched::Effects(request.chunks),
+                ReadItem::SnapshotEnd { lsn, .. } => {
+                    Fetched::Effects { chunks: request.chunks, lsn }
+                }
                 ReadItem::Failed {
                     error: ReadError::Rejected(RejectionReason::StaleEpoch { .. }),
                     ..
@@ -316,8 +324,8 @@ impl<T> Fetcher<T> {
             link.response_time = now;
             link.is_confirmed = response.is_confirmed;
             return match result {
-                Fetched::Effects(chunks) if !link.is_confirmed => {
-                    self.handle_answer(now, node, fetch_id, chunks)
+                Fetched::Effects { chunks, lsn } if !link.is_confirmed => {
+                    self.handle_answer(now, node, fetch_id, chunks, lsn)
                 }
                 // Storage confirms the load of a large key.
                 result => self.complete_fetch(fetch_id, Ok(result)),
@@ -371,15 +379,22 @@ impl<T> Fetcher<T> {
             .any(|(node, attempt)| attempt == Attempt::Pending && self.links[node].is_confirmed)
     }
 
-    fn handle_answer(&mut self, now: Time, node: NodeId, fetch_id: u64, chunks: Vec<Bytes>) {
+    fn handle_answer(
+        &mut self,
+        now: Time,
+        node: NodeId,
+        fetch_id: u64,
+        chunks: Vec<Bytes>,
+        lsn: Lsn,
+    ) {
         let Some(fetch) = self.fetches.get_mut(&fetch_id) else { return };
         if fetch.confirmation.is_none()
-            || fetch.answers.iter().any(|other| is_same_value(&fetch.operation, other, &chunks))
+            || fetch.answers.iter().any(|other| is_same_value(&fetch.operation, &other.0, &chunks))
         {
-            return self.complete_fetch(fetch_id, Ok(Fetched::Effects(chunks)));
+            return self.complete_fetch(fetch_id, Ok(Fetched::Effects { chunks, lsn }));
         }
         fetch.set_attempt(node, Attempt::Answered);
-        fetch.answers.push(chunks);
+        fetch.answers.push((chunks, lsn));
         self.seek_confirmation(now, fetch_id);
     }
 
@@ -415,7 +430,8 @@ impl<T> Fetcher<T> {
         } else if has_conflict {
             Err(FetchError::Unavailable)
         } else if may_be_last_copy && is_refusal_final {
-            Ok(Fetched::Effects(fetch.answers.swap_remove(0)))
+            let (chunks, lsn) = fetch.answers.swap_remove(0);
+            Ok(Fetched::Effects { chunks, lsn })
         } else {
             return;
         };
@@ -793,7 +809,7 @@ mod tests {
 
     #[test]
     fn answer_needs_a_second_replica() {
-        let expected = Ok(Fetched::Effects(vec![encode_string("a")]));
+        let expected = Ok(Fetched::Effects { chunks: vec![encode_string("a")], lsn: 0 });
         for values in [["b", "a", "a"], ["a", "b", "a"], ["", "a", "a"], ["a", "", "a"]] {
             let (latency, result) = fetch_confirmed(values);
             assert!(result == expected && latency < 2 * MIN_HEDGE_DELAY, "{values:?}");

@@ -7,6 +7,8 @@
 //! Receiving records never waits for a backlog to be applied: a follower that stops reading during a burst of
 //! writes finds its records folded, and must load everything again.
 
+mod serving;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -18,6 +20,8 @@ use tercet_data::effect::{EffectClass, decode_effects};
 use tercet_data::{LoadedKey, LoadedSegment, Residency, SlotTable};
 use tercet_log::{LogPosition, Lsn, Record, RecordKind};
 
+use self::serving::FetchedPrefixes;
+pub use self::serving::{FollowedTables, FollowerFetch, LockError, TableGuard};
 use crate::memory::Reservation;
 
 /// A table can apply this many bytes of records while clients wait.
@@ -70,21 +74,27 @@ struct State {
     is_sparse: bool,
     /// These are followed even while they are absent or cold.
     large_keys: BTreeSet<Vec<u8>>,
+    fetched_prefixes: FetchedPrefixes,
 }
 
-pub(crate) struct Follower {
+pub struct Follower {
     inbox: Mutex<Inbox>,
     /// `None` once the table has diverged or been taken. It is locked before `inbox`.
     state: Mutex<Option<State>>,
     /// A stream has delivered the log up to its end at some time.
     has_reached_log_end: AtomicBool,
+    has_fetched_keys: AtomicBool,
     record_memory: Reservation,
     table_memory: Reservation,
 }
 
 impl Follower {
     /// `table` must equal the log at the committed `position`, as far as it knows keys.
-    pub fn new(table: SlotTable, position: LogPosition, total_bytes: Arc<AtomicU64>) -> Self {
+    pub(crate) fn new(
+        table: SlotTable,
+        position: LogPosition,
+        total_bytes: Arc<AtomicU64>,
+    ) -> Self {
         let [record_memory, table_memory] = [(); 2].map(|()| Reservation::new(total_bytes.clone()));
         table_memory.resize(table.memory_bytes() as u64);
         let is_sparse = table.key_count() == 0 && table.unloaded_ranges() == [0..=u64::MAX];
@@ -95,67 +105,79 @@ impl Follower {
             exact_lsn: 0,
             is_sparse,
             large_keys: BTreeSet::new(),
+            fetched_prefixes: FetchedPrefixes::default(),
         };
         let inbox = Inbox { position, records: VecDeque::new(), barriers: Vec::new() };
-        let (inbox, state, has_reached_log_end) = (inbox.into(), Some(state).into(), false.into());
-        Self { inbox, state, has_reached_log_end, record_memory, table_memory }
+        let (inbox, state) = (inbox.into(), Some(state).into());
+        let (has_reached_log_end, has_fetched_keys) = Default::default();
+        Self { inbox, state, has_reached_log_end, has_fetched_keys, record_memory, table_memory }
     }
 
     /// Takes no lock.
-    pub fn get_memory_bytes(&self) -> u64 {
+    pub(crate) fn get_memory_bytes(&self) -> u64 {
         self.record_memory.get_bytes() + self.table_memory.get_bytes()
     }
 
     /// Stops counting the table, which is about to be deallocated.
-    pub fn release_reservation(&self) {
+    pub(crate) fn release_reservation(&self) {
         self.record_memory.resize(0);
         self.table_memory.resize(0);
     }
 
-    pub fn get_received_lsn(&self) -> Lsn {
+    pub(crate) fn get_received_lsn(&self) -> Lsn {
         self.inbox.lock().position.lsn
     }
 
     /// Whether records wait to be applied. Takes no lock.
-    pub fn has_records(&self) -> bool {
+    pub(crate) fn has_records(&self) -> bool {
         self.record_memory.get_bytes() > 0
     }
 
-    pub fn mark_log_end(&self) {
+    pub(crate) fn mark_log_end(&self) {
         self.has_reached_log_end.store(true, Relaxed);
     }
 
-    pub fn has_reached_log_end(&self) -> bool {
+    pub(crate) fn has_reached_log_end(&self) -> bool {
         self.has_reached_log_end.load(Relaxed)
     }
 
     /// Whether a claim would probably have to read and apply only the last few records.
-    pub fn is_current(&self) -> bool {
+    pub(crate) fn is_current(&self) -> bool {
         self.has_reached_log_end() && self.record_memory.get_bytes() <= MAX_BACKLOG_BYTES
     }
 
-    pub fn inspect_table<R>(&self, inspect: impl FnOnce(&SlotTable) -> R) -> Option<R> {
+    pub(crate) fn inspect_table<R>(&self, inspect: impl FnOnce(&SlotTable) -> R) -> Option<R> {
         Some(inspect(&self.state.lock().as_ref()?.table))
     }
 
     /// Keeps `key` from being dropped when it cools.
-    pub fn add_large_key(&self, key: &[u8]) {
+    pub(crate) fn add_large_key(&self, key: &[u8]) {
         if let Some(state) = &mut *self.state.lock() {
             state.large_keys.insert(key.to_vec());
         }
     }
 
     /// Sets a barrier for a read, and lets `inspect` say what the table lacks.
-    pub fn begin_read<R>(&self, inspect: impl FnOnce(&SlotTable) -> R) -> Option<(Barrier, R)> {
+    pub(crate) fn begin_read<R>(
+        &self,
+        inspect: impl FnOnce(&SlotTable) -> R,
+    ) -> Option<(Barrier, R)> {
         let result = self.inspect_table(inspect)?;
+        Some((self.add_barrier(), result))
+    }
+
+    fn add_barrier(&self) -> Barrier {
         let mut inbox = self.inbox.lock();
         let (min_lsn, token) = (inbox.position.lsn, Arc::new(()));
         inbox.barriers.push((min_lsn, Arc::downgrade(&token)));
-        Some((Barrier { min_lsn, _token: token }, result))
+        Barrier { min_lsn, _token: token }
     }
 
     /// Takes committed records in LSN order. It skips those that do not continue the log.
-    pub fn add_records(&self, records: impl IntoIterator<Item = Record>) -> Result<(), Diverged> {
+    pub(crate) fn add_records(
+        &self,
+        records: impl IntoIterator<Item = Record>,
+    ) -> Result<(), Diverged> {
         let (mut inbox, mut size_bytes) = (self.inbox.lock(), 0);
         for record in records {
             let header = record.header();
@@ -175,12 +197,12 @@ impl Follower {
     }
 
     /// Applies the records that have been received and that no barrier holds back.
-    pub fn apply_records(&self) -> Result<(), Diverged> {
+    pub(crate) fn apply_records(&self) -> Result<(), Diverged> {
         self.update_state(|_| {})
     }
 
     /// Like [`Self::apply_records`], but does nothing if that could take long.
-    pub fn try_apply_records(&self) -> Result<(), Diverged> {
+    pub(crate) fn try_apply_records(&self) -> Result<(), Diverged> {
         match self.state.try_lock().filter(|_| self.record_memory.get_bytes() <= MAX_INLINE_BYTES) {
             Some(guard) => self.update_locked_state(guard, |_| {}),
             None => Ok(()),
@@ -188,19 +210,24 @@ impl Follower {
     }
 
     /// The caller holds the barrier that it set before the read.
-    pub fn add_snapshot(&self, snapshot: Snapshot) -> Result<(), Diverged> {
+    pub(crate) fn add_snapshot(&self, snapshot: Snapshot) -> Result<(), Diverged> {
         self.update_state(|state| {
             state.snapshots.extend((snapshot.min_lsn >= state.position.lsn).then_some(snapshot));
         })
     }
 
-    /// Forgets the keys of a sparse table that are neither large nor have one of the sorted
-    /// `hot_prefixes`. Their effects are skipped from now on, so only a new snapshot brings one back.
-    pub fn drop_cold_keys(&self, hot_prefixes: &[u32]) -> Result<(), Diverged> {
-        self.update_state(|State { table, is_sparse, large_keys, .. }| {
+    /// Forgets the keys of a sparse table that are not large, were not fetched lately, and have none of
+    /// the sorted `hot_prefixes`. Their effects are skipped from now on, so only a new snapshot brings one back.
+    pub(crate) fn drop_cold_keys(&self, hot_prefixes: &[u32]) -> Result<(), Diverged> {
+        self.update_state(|State { table, is_sparse, large_keys, fetched_prefixes, .. }| {
+            let fetched_prefixes = fetched_prefixes.start_check();
+            self.has_fetched_keys.store(!fetched_prefixes.is_empty(), Relaxed);
             if *is_sparse {
-                let keys =
-                    table.select_known_keys(|prefix| hot_prefixes.binary_search(&prefix).is_err());
+                let keys = table.select_known_keys(|prefix| {
+                    [hot_prefixes, &fetched_prefixes]
+                        .iter()
+                        .all(|kept| kept.binary_search(&prefix).is_err())
+                });
                 let cold_keys = keys.iter().filter(|&key| !large_keys.contains(key));
                 cold_keys.for_each(|key| table.unload_key(key));
             }
@@ -208,7 +235,11 @@ impl Follower {
     }
 
     /// Makes the table sparse, with only `large_keys` and the keys of the sorted `hot_prefixes`.
-    pub fn retain_keys(&self, large_keys: &[Bytes], hot_prefixes: &[u32]) -> Result<(), Diverged> {
+    pub(crate) fn retain_keys(
+        &self,
+        large_keys: &[Bytes],
+        hot_prefixes: &[u32],
+    ) -> Result<(), Diverged> {
         let mut old_table = None;
         self.update_state(|state| {
             let old_table = old_table.insert(state.reset_table());
@@ -231,7 +262,7 @@ impl Follower {
 
     /// Returns the table for a claim that adopted the log up to `adopted`, or `None` if records are
     /// missing. Reads in progress are abandoned.
-    pub fn take_table(&self, adopted: LogPosition) -> Result<Option<SlotTable>, Diverged> {
+    pub(crate) fn take_table(&self, adopted: LogPosition) -> Result<Option<SlotTable>, Diverged> {
         self.inbox.lock().barriers.clear();
         self.apply_records()?;
         let Some(state) = self.state.lock().take_if(|state| state.position.lsn >= adopted.lsn)
@@ -271,10 +302,13 @@ impl Follower {
         let result = self.take_records().into_iter().try_for_each(|record| {
             state.apply_record(&record).map(|()| state.install_due_snapshots())
         });
-        state.table.take_garbage();
+        let _garbage = state.table.take_garbage();
         let snapshot_bytes: u64 = state.snapshots.iter().map(|next| next.size_bytes).sum();
         self.table_memory.resize(state.table.memory_bytes() as u64 + snapshot_bytes);
-        result.inspect_err(|_| *guard = None)
+        let _diverged_state = guard.take_if(|_| result.is_err());
+        // Reads wait for the lock, so nothing large is freed under it.
+        drop(guard);
+        result
     }
 }
 

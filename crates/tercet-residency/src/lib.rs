@@ -25,6 +25,7 @@ mod scheduler;
 mod slot_array;
 
 pub use fetcher::{Confirmation, FetchError, Fetched, Fetcher, FetcherOutput, ReplicaDistance};
+pub use follower::{FollowedTables, Follower, FollowerFetch, LockError, TableGuard};
 pub use lifecycle::{Actions, Lifecycle, TableOperation};
 pub use load::{Host, ItemStream, Load, Outcome, StreamRequest, acquire_ticket, read_whole_key};
 pub use memory::MemoryStatus;

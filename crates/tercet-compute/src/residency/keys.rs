@@ -435,7 +435,7 @@ async fn build_key(
 ) -> Result<FetchedKey, FetchError> {
     let chunks = match response? {
         Fetched::Large { estimated_bytes } => return Ok(FetchedKey::Large { estimated_bytes }),
-        Fetched::Effects(chunks) => chunks,
+        Fetched::Effects { chunks, .. } => chunks,
     };
     let is_inline = chunks.iter().map(Bytes::len).sum::<usize>() <= MAX_INLINE_BUILD_BYTES;
     let build = move || {

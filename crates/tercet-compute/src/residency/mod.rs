@@ -160,6 +160,7 @@ impl ResidencyManager {
                 hot_set_percent: config.ownership.hot_set_percent,
                 followed_bytes: memory.followed_bytes.clone(),
                 loading_bytes: memory.loading_bytes.clone(),
+                followed_tables: Arc::default(),
             },
             memory,
             metrics,

@@ -26,7 +26,7 @@ pub(crate) use self::entry::{Goal, KeyWaiter};
 use self::following::LogStreams;
 use self::hot_keys::{HotKeyPlanner, HotKeyState};
 use self::queue::LoadQueue;
-use crate::follower::Follower;
+use crate::follower::{FollowedTables, Follower};
 use crate::load::{Destination, Destinations, KeyLoad, Listing, Load, Outcome, Report, Work};
 use crate::slot_array::SlotArray;
 use crate::{MemoryStatus, Priority};
@@ -57,6 +57,7 @@ pub struct SchedulerConfig {
     pub followed_bytes: Arc<AtomicU64>,
     /// Kept at the estimated size of the large keys that are being built.
     pub loading_bytes: Arc<AtomicU64>,
+    pub followed_tables: Arc<FollowedTables>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -82,6 +83,8 @@ pub struct LoadStatus {
 pub(crate) struct LoadScheduler {
     config: SchedulerConfig,
     pub hasher: KeyHasher,
+    /// The node answers reads from followed tables, so each successor needs one.
+    pub serves_reads: bool,
     entries: SlotArray<Entry>,
     /// Includes every entry that needs periodic work, so that the others cost an idle node nothing.
     active_slots: BTreeSet<Slot>,
@@ -111,6 +114,7 @@ impl LoadScheduler {
             hot_keys: HotKeyPlanner::new(),
             config,
             hasher: KeyHasher::new(0),
+            serves_reads: false,
             entries: SlotArray::new(),
             active_slots: BTreeSet::new(),
             loading_slots: BTreeSet::new(),
@@ -186,6 +190,7 @@ impl LoadScheduler {
             && let Some(follower) = entry.get_follower().cloned()
         {
             drop(entry);
+            self.config.followed_tables.set_follower(slot, None);
             follower.release_reservation();
             self.garbage.push(Box::new(follower));
         }
@@ -193,6 +198,9 @@ impl LoadScheduler {
 
     fn insert_entry(&mut self, slot: Slot, entry: Entry) {
         self.remove_slot(slot);
+        if let Some(follower) = entry.get_follower() {
+            self.config.followed_tables.set_follower(slot, Some(follower.clone()));
+        }
         self.entries.insert(slot, entry);
         self.active_slots.insert(slot);
     }
@@ -283,7 +291,10 @@ impl LoadScheduler {
                         let count = listing.position.lsn.saturating_sub(old.position.lsn) as f32;
                         entry.write_rate += (count - entry.write_rate) * WRITE_RATE_SMOOTHING;
                     }
-                    self.active_slots.extend((!listing.large_keys.is_empty()).then_some(slot));
+                    entry.hot_keys.is_check_due |=
+                        entry.get_follower().is_some_and(|follower| follower.has_fetched_keys());
+                    let needs_table = self.serves_reads || !listing.large_keys.is_empty();
+                    self.active_slots.extend(needs_table.then_some(slot));
                     entry.size_ratios.retain(|key, _| listing.large_keys.contains_key(key));
                     entry.listing = Some(Box::new(listing));
                     listed_slots.extend((entry.goal != Goal::Successor).then_some(slot));

@@ -48,7 +48,7 @@ impl LoadScheduler {
         for (slot, entry) in self.iter_active_entries().filter(|(_, e)| e.goal == Goal::Successor) {
             let Some(listing) = &entry.listing else { continue };
             let is_followed = entry.get_follower().is_some();
-            if is_followed != (entry.hot_keys.selection.prefix_count > 0)
+            if is_followed != (self.serves_reads || entry.hot_keys.selection.prefix_count > 0)
                 || entry.needs_trimming
                 || !(listing.large_keys.is_empty() && entry.keys.is_empty())
             {
@@ -67,7 +67,8 @@ impl LoadScheduler {
 
     fn follow_keys(&mut self, now: Time, slot: Slot, keys: Vec<(Bytes, u64)>) {
         let entry = &self.entries[slot];
-        let is_needed = !keys.is_empty() || entry.hot_keys.selection.prefix_count > 0;
+        let is_needed =
+            self.serves_reads || !keys.is_empty() || entry.hot_keys.selection.prefix_count > 0;
         if is_needed != entry.get_follower().is_some() {
             self.replace_follower(slot, is_needed);
         }

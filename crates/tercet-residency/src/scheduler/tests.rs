@@ -11,6 +11,7 @@ pub(crate) fn create_config() -> SchedulerConfig {
         hot_set_percent: 100,
         followed_bytes: Arc::default(),
         loading_bytes: Arc::default(),
+        followed_tables: Arc::default(),
     }
 }
 

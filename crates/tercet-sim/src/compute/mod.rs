@@ -227,6 +227,7 @@ impl ComputeProcess {
             hot_set_percent: context.choose(&[15, 60, 100]),
             followed_bytes: self.followed_bytes.clone(),
             loading_bytes: Arc::default(),
+            followed_tables: Arc::default(),
         };
         let mut shared = self.shared.lock();
         shared.large_key_bytes = context.choose(&[32, 256, 1 << 20]);

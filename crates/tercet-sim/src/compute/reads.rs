@@ -151,7 +151,7 @@ impl ComputeProcess {
                 context.statistics.demanded_keys += 1;
                 true
             }
-            Fetched::Effects(chunks) => {
+            Fetched::Effects { chunks, .. } => {
                 let loaded = LoadedKey::from_effects(&chunks.concat()).expect("valid effects");
                 if let Some(held) = self.shared.lock().tables.get_mut(&slot) {
                     context.statistics.checked_fetches +=

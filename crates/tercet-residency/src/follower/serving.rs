@@ -1,0 +1,152 @@
+//! What the threads that answer replica reads use of a followed table.
+//!
+//! They wait only briefly for its lock, and neither apply a record nor free a key (I12).
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::{MappedMutexGuard, MappedRwLockReadGuard, MutexGuard, RwLock, RwLockReadGuard};
+use tercet_data::{LoadedKey, SlotTable, get_hash_prefix};
+use tercet_log::{LogPosition, Lsn, SLOT_COUNT, Slot};
+
+use super::{Barrier, Contents, Follower, Snapshot, State};
+
+/// Longer than a read or a batch of records holds the lock.
+const LOCK_TIMEOUT: Duration = Duration::from_micros(200);
+/// A fetched key stays for this many checks of the hot keys, in which its owner can list it.
+const RETAINED_CHECK_COUNT: usize = 6;
+
+/// The hash prefixes of the keys that reads have fetched, for each recent check of the hot keys.
+#[derive(Default)]
+pub(super) struct FetchedPrefixes(VecDeque<Vec<u32>>);
+
+impl FetchedPrefixes {
+    fn add_prefix(&mut self, prefix: u32) {
+        match self.0.front_mut() {
+            Some(prefixes) => prefixes.push(prefix),
+            None => self.0.push_front(vec![prefix]),
+        }
+    }
+
+    /// Returns the sorted prefixes that this check must keep.
+    pub fn start_check(&mut self) -> Vec<u32> {
+        self.0.truncate(RETAINED_CHECK_COUNT);
+        let mut prefixes = Vec::from_iter(self.0.iter().flatten().copied());
+        prefixes.sort_unstable();
+        match prefixes.is_empty() {
+            true => self.0 = VecDeque::new(),
+            false => self.0.push_front(Vec::new()),
+        }
+        prefixes
+    }
+}
+
+/// The followed table of each slot. The scheduler keeps it current.
+pub struct FollowedTables(Box<[RwLock<Option<Arc<Follower>>>]>);
+
+impl Default for FollowedTables {
+    fn default() -> Self {
+        Self((0..SLOT_COUNT).map(|_| RwLock::default()).collect())
+    }
+}
+
+impl fmt::Debug for FollowedTables {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("FollowedTables")
+    }
+}
+
+impl FollowedTables {
+    /// The scheduler waits while the result exists. A clone of it may become the last reference to
+    /// the table, so an event loop must not drop one.
+    #[inline]
+    pub fn find_follower(&self, slot: Slot) -> Option<MappedRwLockReadGuard<'_, Arc<Follower>>> {
+        RwLockReadGuard::try_map(self.0[usize::from(slot)].read(), Option::as_ref).ok()
+    }
+
+    pub(crate) fn set_follower(&self, slot: Slot, follower: Option<Arc<Follower>>) {
+        *self.0[usize::from(slot)].write() = follower;
+    }
+}
+
+/// Why a read cannot lock a table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LockError {
+    Busy,
+    /// The table has diverged, or a claim has taken it.
+    Dropped,
+}
+
+/// A followed table at a committed position. Its holder must change no key.
+pub struct TableGuard<'a>(MappedMutexGuard<'a, State>);
+
+impl TableGuard<'_> {
+    #[inline]
+    pub fn get_position(&self) -> LogPosition {
+        self.0.position
+    }
+
+    #[inline]
+    pub fn get_table(&mut self) -> &mut SlotTable {
+        &mut self.0.table
+    }
+}
+
+/// The fetch of a key that a read has missed.
+pub struct FollowerFetch {
+    follower: Arc<Follower>,
+    barrier: Barrier,
+}
+
+impl FollowerFetch {
+    pub fn begin(follower: Arc<Follower>) -> Self {
+        Self { barrier: follower.add_barrier(), follower }
+    }
+
+    pub fn get_min_lsn(&self) -> Lsn {
+        self.barrier.min_lsn
+    }
+
+    /// Takes the key's state at a committed LSN, or `None` if the fetch has failed. The table knows the
+    /// key once it has reached that LSN. This waits for the lock and applies records. The scheduler
+    /// learns of a divergence from the table's stream.
+    pub fn finish(self, key: &[u8], fetched: Option<(LoadedKey, Lsn)>) {
+        let Self { follower, barrier } = self;
+        if let Some((loaded, lsn)) = fetched {
+            if let Some(state) = &mut *follower.state.lock() {
+                state
+                    .fetched_prefixes
+                    .add_prefix(get_hash_prefix(state.table.hasher().hash_key(key)));
+                follower.has_fetched_keys.store(true, Relaxed);
+            }
+            let size_bytes = loaded.memory_bytes() as u64;
+            let contents = Contents::HotKeys(vec![(key.to_vec(), loaded)]);
+            _ = follower.add_snapshot(Snapshot {
+                contents,
+                min_lsn: lsn,
+                max_lsn: lsn,
+                size_bytes,
+            });
+        }
+        drop(barrier);
+        if follower.has_records() {
+            _ = follower.apply_records();
+        }
+    }
+}
+
+impl Follower {
+    #[inline]
+    pub fn try_lock_table(&self) -> Result<TableGuard<'_>, LockError> {
+        let guard = self.state.try_lock_for(LOCK_TIMEOUT).ok_or(LockError::Busy)?;
+        MutexGuard::try_map(guard, Option::as_mut).map(TableGuard).or(Err(LockError::Dropped))
+    }
+
+    /// Whether [`Self::drop_cold_keys`] may have keys to drop although the list has not changed.
+    pub(crate) fn has_fetched_keys(&self) -> bool {
+        self.has_fetched_keys.load(Relaxed)
+    }
+}
