@@ -83,7 +83,7 @@ pub struct Experiment {
     #[arg(long, value_name = "ARGUMENTS", default_value = "", allow_hyphen_values = true)]
     pub peer_arguments: String,
 
-    /// Round trip that a proxy adds between zones. Clients are not delayed
+    /// Round trip that a proxy adds between zones. Clients are delayed only with --client-zones
     #[arg(long, default_value = "0ms", value_parser = humantime::parse_duration)]
     pub zone_round_trip: Duration,
 
@@ -388,12 +388,16 @@ impl Experiment {
             load.timeout.get_or_insert(FAULT_RUN_TIMEOUT);
         }
         let endpoint = testbed.get_endpoint();
+        load.client_round_trip = self.zone_round_trip;
         let background_loads = self.parse_background_loads()?;
         background_loads.iter().try_for_each(|background| background.preload(&endpoint))?;
         let _contention = self.cpu_contention.map(CpuContention::start).transpose()?;
         let _pinning =
             self.pin_threads.then(|| ThreadPinning::start(testbed.get_monitor())).transpose()?;
-        let run = Run::new(&endpoint, &load, testbed.get_monitor());
+        let mut run = Run::new(&endpoint, &load, testbed.get_monitor());
+        if !load.client_zones.is_empty() {
+            run.zone_traffic = testbed.get_zone_traffic().unwrap_or_default();
+        }
         let result = std::thread::scope(|scope| {
             let generator = scope.spawn(|| self.workload.measure(&run));
             let start_time = loop {

@@ -27,4 +27,5 @@ mod surge;
 mod takeover;
 mod takeover_steps;
 pub mod testbed;
+pub mod traffic;
 pub mod workload;

@@ -11,6 +11,7 @@ use crate::phase::{Phase, format_phases};
 use crate::recovery::Timeline;
 use crate::resources::{UsageByRole, sum_usage};
 use crate::statistics::{Latencies, Outcomes, Summary};
+use crate::traffic::ZoneFigures;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
@@ -33,6 +34,8 @@ pub struct Report {
     /// Reads of unaffected slots, without their wait in the generator for a free connection.
     #[serde(default)]
     pub unaffected_round_trips: Latencies,
+    #[serde(default)]
+    pub zones: ZoneFigures,
     /// The share of the generator machine's non-idle CPU time that its hypervisor withheld.
     #[serde(default)]
     pub steal_percent: f64,
@@ -148,6 +151,7 @@ impl Report {
         self.summary = self.outcomes.summarize();
         self.generator_lag.merge(&other.generator_lag);
         self.unaffected_round_trips.merge(&other.unaffected_round_trips);
+        self.zones.merge(&other.zones);
         let mut outages = BTreeMap::<u16, Outage>::new();
         for outage in self.outages.drain(..).chain(other.outages) {
             outages.entry(outage.slot).and_modify(|known| known.merge(outage)).or_insert(outage);
@@ -195,6 +199,7 @@ impl Report {
                 usage.rss_bytes as f64 / 1e9,
             )
         }));
+        lines.extend(self.zones.format_lines(self.summary.success_count));
         lines.extend(self.error_samples.iter().map(|sample| format!("  error: {sample}")));
         lines.extend((!self.phases.is_empty()).then(|| format_phases(&self.phases)));
         lines.join("\n")
@@ -294,6 +299,13 @@ pub fn format_summary(reports: &[Report]) -> String {
             )
         };
         let mut figures: Vec<_> = runs[0].measurements.keys().map(format_measurement).collect();
+        if !runs[0].zones.bytes.is_empty() {
+            let bytes = summarize(0, false, &|report| {
+                report.zones.bytes.values().sum::<u64>() as f64
+                    / report.summary.success_count as f64
+            });
+            figures.push(format!("B/op across zones {bytes}"));
+        }
         let throughput = summarize(1, true, &|report| report.get_throughput() / 1e3);
         figures.push(format!("kops/s {throughput}"));
         figures.extend(COMMON_FIGURES.iter().map(|(name, precision, get_value)| {

@@ -10,6 +10,7 @@ use tercet_resp::ReplyScanner;
 use tercet_testkit::ClientStream;
 
 use super::router::Request;
+use crate::traffic::CountedSocket;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum State {
@@ -75,9 +76,12 @@ pub(super) struct Connection<T> {
     /// When the current exchange times out, or when to reconnect.
     pub deadline: Instant,
     pub stream: Option<ClientStream<TcpStream>>,
+    pub counted_socket: Option<CountedSocket>,
     pub input: Input,
     pub output: Vec<u8>,
     written_length: usize,
+    /// Until then the output is held, for the round trip to another zone.
+    pub send_time: Option<Instant>,
     /// Each request that was sent, with its reply count.
     pub in_flight: VecDeque<(Request<T>, usize)>,
     /// Writes that were answered and are waiting for WAITAOF.
@@ -95,9 +99,11 @@ impl<T> Connection<T> {
             state: State::Disconnected,
             deadline: connect_time,
             stream: None,
+            counted_socket: None,
             input: Input::default(),
             output: Vec::new(),
             written_length: 0,
+            send_time: None,
             in_flight: VecDeque::new(),
             unsynced: Vec::new(),
             continuation: None,
@@ -108,7 +114,7 @@ impl<T> Connection<T> {
 
     /// Writes as much output as the socket accepts.
     pub fn flush(&mut self) -> io::Result<()> {
-        let Some(stream) = &mut self.stream else { return Ok(()) };
+        let (Some(stream), None) = (&mut self.stream, self.send_time) else { return Ok(()) };
         while self.written_length < self.output.len() {
             match stream.write(&self.output[self.written_length..]) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),

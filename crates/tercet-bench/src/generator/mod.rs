@@ -4,6 +4,7 @@ mod availability;
 mod connection;
 mod recorder;
 mod router;
+mod shard;
 mod worker;
 
 use std::collections::BTreeMap;
@@ -21,15 +22,19 @@ use tercet_testkit::{ClientTls, Connection, SlotOwner};
 use self::availability::Availability;
 pub use self::availability::get_slot_tag;
 use self::recorder::Interval;
+use self::shard::Shard;
 use self::worker::Worker;
 pub use self::worker::{is_refusal, parse_redirect};
 use crate::affinity::{GENERATOR_THREAD_NAME, SLEEPING_GENERATOR_THREAD_NAME};
 use crate::report::{Report, Second};
 use crate::resources::{MachineTime, ProcessMonitor, sum_usage};
+use crate::traffic::TrafficCounter;
 use crate::workload::Workload;
 
 const MAX_ERROR_SAMPLE_COUNT: usize = 3;
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A replica is listed once it has loaded its large and hot keys.
+const REPLICA_TIMEOUT: Duration = Duration::from_mins(2);
 
 /// How to reach a cluster.
 #[derive(Clone, Default, clap::Args)]
@@ -83,6 +88,31 @@ impl Endpoint {
 
     pub fn read_slot_map(&self) -> anyhow::Result<Vec<SlotOwner>> {
         self.query_any(Connection::read_slot_map)
+    }
+
+    fn read_shards(&self) -> anyhow::Result<Vec<Shard>> {
+        self.query_any(|connection| {
+            let reply = connection.try_call(["CLUSTER", "SLOTS"])?;
+            let describe_error = || format!("unexpected CLUSTER SLOTS reply {reply:?}");
+            Shard::parse_all(&reply).ok_or_else(|| std::io::Error::other(describe_error()))
+        })
+    }
+
+    /// Waits until every slot is listed with an endpoint in each of `zones`.
+    fn wait_for_replicas(&self, zones: &[String]) -> anyhow::Result<()> {
+        let deadline = Instant::now() + REPLICA_TIMEOUT;
+        let lacks_zone =
+            |shard: &Shard| zones.iter().any(|zone| shard.find_address_in(zone).is_none());
+        while let Some(shard) = self.read_shards()?.into_iter().find(lacks_zone) {
+            ensure!(
+                Instant::now() < deadline,
+                "--replica-reads needs an endpoint in each of {zones:?}, but slots {:?} have {:?}",
+                shard.owner.slots,
+                shard.zones
+            );
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        Ok(())
     }
 
     fn resolve_address(&self, address: &str) -> anyhow::Result<std::net::SocketAddr> {
@@ -146,6 +176,18 @@ pub struct LoadConfig {
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
 
+    /// Zones of the generator threads, such as a,b,c. Also reports the bytes across zones
+    #[arg(long, visible_alias = "zone", value_name = "ZONE", value_delimiter = ',')]
+    pub client_zones: Vec<String>,
+
+    /// Send reads to the slot's endpoint in the thread's zone, which may be a replica
+    #[arg(long, requires = "client_zones")]
+    pub replica_reads: bool,
+
+    /// Added to each exchange with a node in another zone.
+    #[arg(skip)]
+    pub client_round_trip: Duration,
+
     /// Time after which an operation fails [default: 250ms with --fault, otherwise 10s]
     #[arg(long, value_parser = parse_duration)]
     pub timeout: Option<Duration>,
@@ -195,7 +237,8 @@ fn parse_slot_range(text: &str) -> Result<RangeInclusive<u16>, String> {
 impl LoadConfig {
     fn get_thread_count(&self) -> usize {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        self.threads.map_or((core_count / 3).max(1), usize::from).min(self.connections.get())
+        let count = self.threads.map_or((core_count / 3).max(1), usize::from);
+        count.min(self.connections.get()).next_multiple_of(self.client_zones.len().max(1))
     }
 
     fn get_rate(&self, offset: Duration) -> f64 {
@@ -237,14 +280,15 @@ pub struct Run<'a> {
     pub start_time: OnceLock<Instant>,
     /// The slots that the workload uses. Their owners share all connections.
     pub slots: RangeInclusive<u16>,
+    /// Counts this run's connections to other zones, beside those that it has already.
+    pub zone_traffic: TrafficCounter,
     is_slot_affected: Vec<AtomicBool>,
 }
 
 /// State that the threads of a run share.
 struct Shared<'a> {
     run: &'a Run<'a>,
-    slot_map: Vec<SlotOwner>,
-
+    slot_map: Vec<Shard>,
     availability: Availability,
     connected: Barrier,
 }
@@ -253,7 +297,8 @@ impl<'a> Run<'a> {
     pub fn new(endpoint: &'a Endpoint, config: &'a LoadConfig, monitor: ProcessMonitor) -> Self {
         let is_slot_affected = (0..SLOT_COUNT).map(|_| false.into()).collect();
         let slots = 0..=SLOT_COUNT - 1;
-        Self { endpoint, config, monitor, start_time: OnceLock::new(), slots, is_slot_affected }
+        let (start_time, zone_traffic) = Default::default();
+        Self { endpoint, config, monitor, start_time, slots, zone_traffic, is_slot_affected }
     }
 
     /// Excludes the slots that `slot_map` gives to `addresses` from further figures for unaffected slots.
@@ -266,11 +311,21 @@ impl<'a> Run<'a> {
 
     /// Sends `workload` until it is exhausted or the duration has passed.
     pub fn execute(&self, workload: &impl Workload) -> anyhow::Result<Report> {
-        let slot_map = self.endpoint.read_slot_map()?;
+        if self.config.replica_reads {
+            self.endpoint.wait_for_replicas(&self.config.client_zones)?;
+        }
+        let slot_map = self.endpoint.read_shards()?;
         if slot_map.is_empty() {
             bail!("CLUSTER SLOTS is empty on {:?}", self.endpoint.addresses);
         }
-        self.mark_affected(&slot_map, &self.config.affected_nodes);
+        for zone in &self.config.client_zones {
+            ensure!(
+                slot_map.iter().any(|shard| shard.find_address_in(zone).is_some()),
+                "--client-zones has {zone:?}, but no node in CLUSTER SLOTS has that availability-zone"
+            );
+        }
+        let owners = Vec::from_iter(slot_map.iter().map(|shard| shard.owner.clone()));
+        self.mark_affected(&owners, &self.config.affected_nodes);
         let thread_count = self.config.get_thread_count();
         let shared = Shared {
             run: self,
@@ -280,7 +335,8 @@ impl<'a> Run<'a> {
         };
         let (sender, receiver) = mpsc::channel();
         let workers = std::iter::repeat_n(sender, thread_count)
-            .map(|sender| Worker::new(&shared, workload, sender))
+            .enumerate()
+            .map(|(index, sender)| Worker::new(&shared, workload, index, sender))
             .collect::<anyhow::Result<Vec<_>>>()?;
         let mut report = std::thread::scope(|scope| {
             for worker in workers {
@@ -307,6 +363,7 @@ impl<'a> Run<'a> {
         let start_time = *self.start_time.wait();
         std::thread::sleep(start_time.saturating_duration_since(Instant::now()));
         let initial_machine_time = MachineTime::read();
+        let initial_zone_bytes = self.zone_traffic.count_bytes();
         let initial_usage = self.monitor.sample_usage();
         let (mut last_usage, mut peak_usage) = (initial_usage.clone(), initial_usage.clone());
         let start_time_utc = Some(SystemTime::now() - start_time.elapsed());
@@ -348,6 +405,7 @@ impl<'a> Run<'a> {
             report.unaffected_timeline.merge(&interval.unaffected_timeline);
             report.generator_lag.merge(&generator_lag);
             report.unaffected_round_trips.merge(&interval.unaffected_round_trips);
+            report.zones.merge(&interval.zones);
             report.error_samples.extend(error_samples);
             report.error_samples.truncate(MAX_ERROR_SAMPLE_COUNT);
         };
@@ -367,6 +425,7 @@ impl<'a> Run<'a> {
             usage.rss_bytes = peak_usage.get(role).map_or(0, |peak| peak.rss_bytes);
         }
         report.usage = last_usage;
+        report.zones.bytes = self.zone_traffic.count_bytes_since(&initial_zone_bytes);
         report.steal_percent = MachineTime::read().get_steal_percent(initial_machine_time);
         report.duration_seconds =
             start_time.elapsed().as_secs_f64().min(self.config.get_second_count() as f64);

@@ -8,6 +8,7 @@ use super::router::Request;
 use super::{MAX_ERROR_SAMPLE_COUNT, Shared};
 use crate::recovery::{Completion, Timeline};
 use crate::statistics::{Latencies, Outcomes, add_count};
+use crate::traffic::{ReadRoute, ZoneFigures};
 use crate::workload::Routing;
 
 #[derive(Default)]
@@ -18,6 +19,7 @@ pub(super) struct Interval {
     pub unaffected_timeline: Timeline,
     pub generator_lag: Latencies,
     pub unaffected_round_trips: Latencies,
+    pub zones: ZoneFigures,
     pub error_samples: Vec<String>,
 }
 
@@ -29,6 +31,7 @@ impl Interval {
         self.unaffected_timeline.merge(&other.unaffected_timeline);
         self.generator_lag.merge(&other.generator_lag);
         self.unaffected_round_trips.merge(&other.unaffected_round_trips);
+        self.zones.merge(&other.zones);
         self.error_samples.extend(other.error_samples);
     }
 }
@@ -66,6 +69,7 @@ impl<'a> Recorder<'a> {
             }
             self.interval.generator_lag = Latencies::default();
             self.interval.unaffected_round_trips = Latencies::default();
+            self.interval.zones = ZoneFigures::default();
             self.second_index = Some(0);
             return;
         };
@@ -84,6 +88,10 @@ impl<'a> Recorder<'a> {
         if !routing.is_write && !self.is_affected(routing.slot) {
             self.interval.unaffected_round_trips.record(round_trip);
         }
+    }
+
+    pub fn record_read_route(&mut self, route: ReadRoute, latency: Duration) {
+        self.interval.zones.reads.entry(route).or_default().record(latency);
     }
 
     pub fn record_success<T>(&mut self, request: &Request<T>, now: Instant) {

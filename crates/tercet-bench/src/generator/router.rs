@@ -9,6 +9,8 @@ use tercet_resp::SLOT_COUNT;
 use tercet_testkit::SlotOwner;
 
 use super::Endpoint;
+use super::shard::Shard;
+use crate::traffic::ReadRoute;
 use crate::workload::Routing;
 
 const BACKOFF_STEP: Duration = Duration::from_millis(5);
@@ -27,6 +29,10 @@ pub(super) struct Request<T> {
 pub(super) struct Node<T> {
     address: String,
     pub socket_address: SocketAddr,
+    /// Whether it is known to be outside the thread's zone.
+    pub is_remote: bool,
+    /// Whether it was first seen as a replica. Its connections send READONLY.
+    pub is_replica: bool,
     pub queue: VecDeque<Request<T>>,
     /// Redirected and refused requests. They get a limited share of the connections, so that the
     /// backlog of a recovered slot does not delay other slots inside the generator.
@@ -35,11 +41,25 @@ pub(super) struct Node<T> {
     pub idle_connections: VecDeque<usize>,
 }
 
+impl<T> Node<T> {
+    pub fn get_read_route(&self) -> ReadRoute {
+        match (self.is_replica, self.is_remote) {
+            (true, _) => ReadRoute::Replica,
+            (false, true) => ReadRoute::RemoteOwner,
+            (false, false) => ReadRoute::LocalOwner,
+        }
+    }
+}
+
 pub(super) struct Router<'a, T> {
     endpoint: &'a Endpoint,
     slots: RangeInclusive<u16>,
     pub nodes: Vec<Node<T>>,
+    zone: Option<&'a str>,
+    uses_replicas: bool,
     node_index_by_slot: Vec<u16>,
+    /// Where the first attempt of a read goes.
+    read_index_by_slot: Vec<u16>,
     /// Whether a queued request may be waiting for a former owner.
     has_owner_changed: bool,
     /// Requests in backoff, each with the time of its next attempt.
@@ -47,20 +67,28 @@ pub(super) struct Router<'a, T> {
 }
 
 impl<'a, T> Router<'a, T> {
-    pub fn new(endpoint: &'a Endpoint, slots: RangeInclusive<u16>) -> Self {
+    pub fn new(
+        endpoint: &'a Endpoint,
+        slots: RangeInclusive<u16>,
+        zone: Option<&'a str>,
+        uses_replicas: bool,
+    ) -> Self {
         Self {
             endpoint,
             slots,
             nodes: Vec::new(),
+            zone,
+            uses_replicas,
             node_index_by_slot: vec![0; SLOT_COUNT.into()],
+            read_index_by_slot: vec![0; SLOT_COUNT.into()],
             has_owner_changed: false,
             delayed: Vec::new(),
         }
     }
 
     /// Applies `slot_map` and moves queued requests to their new owners.
-    pub fn update_slot_map(&mut self, slot_map: &[SlotOwner]) -> anyhow::Result<()> {
-        slot_map.iter().try_for_each(|owner| self.set_owner(owner))?;
+    pub fn update_slot_map(&mut self, slot_map: &[Shard]) -> anyhow::Result<()> {
+        slot_map.iter().try_for_each(|shard| self.set_shard(shard))?;
         if !std::mem::take(&mut self.has_owner_changed) {
             return Ok(());
         }
@@ -79,29 +107,54 @@ impl<'a, T> Router<'a, T> {
         Ok(())
     }
 
-    pub fn set_owner(&mut self, owner: &SlotOwner) -> anyhow::Result<()> {
+    /// Applies a redirect. The slot's reads go to the owner too, until the next slot map.
+    pub fn set_owner(&mut self, owner: SlotOwner) -> anyhow::Result<()> {
+        self.set_shard(&Shard { owner, zones: Vec::new() })
+    }
+
+    fn set_shard(&mut self, shard: &Shard) -> anyhow::Result<()> {
+        let owner = &shard.owner;
         if owner.slots.end() < self.slots.start() || owner.slots.start() > self.slots.end() {
             return Ok(());
         }
-        let known_index = self.nodes.iter().position(|node| node.address == owner.address);
-        let node_index = known_index.unwrap_or(self.nodes.len()) as u16;
-        if known_index.is_none() {
-            self.nodes.push(Node {
-                address: owner.address.clone(),
-                socket_address: self.endpoint.resolve_address(&owner.address)?,
-                queue: VecDeque::new(),
-                retry_queue: VecDeque::new(),
-                retrying_connection_count: 0,
-                idle_connections: VecDeque::new(),
-            });
+        let owner_index = self.find_or_add_node(&owner.address, false)?;
+        let local_address = self.zone.and_then(|zone| shard.find_address_in(zone));
+        if self.zone.is_some() && !shard.zones.is_empty() {
+            self.nodes[usize::from(owner_index)].is_remote = local_address != Some(&owner.address);
         }
-        let range = usize::from(*owner.slots.start())..=usize::from(*owner.slots.end());
-        let Some(entries) = self.node_index_by_slot.get_mut(range) else {
-            anyhow::bail!("slot range {:?} is invalid", owner.slots);
+        let read_index = match local_address.filter(|_| self.uses_replicas) {
+            Some(address) => self.find_or_add_node(address, true)?,
+            None => owner_index,
         };
-        self.has_owner_changed |= entries.iter().any(|&entry| entry != node_index);
-        entries.fill(node_index);
+        let range = usize::from(*owner.slots.start())..=usize::from(*owner.slots.end());
+        for (indexes, node_index) in [
+            (&mut self.node_index_by_slot, owner_index),
+            (&mut self.read_index_by_slot, read_index),
+        ] {
+            let Some(entries) = indexes.get_mut(range.clone()) else {
+                anyhow::bail!("slot range {:?} is invalid", owner.slots);
+            };
+            self.has_owner_changed |= entries.iter().any(|&entry| entry != node_index);
+            entries.fill(node_index);
+        }
         Ok(())
+    }
+
+    fn find_or_add_node(&mut self, address: &str, is_replica: bool) -> anyhow::Result<u16> {
+        if let Some(index) = self.nodes.iter().position(|node| node.address == address) {
+            return Ok(index as u16);
+        }
+        self.nodes.push(Node {
+            address: address.to_owned(),
+            socket_address: self.endpoint.resolve_address(address)?,
+            is_remote: false,
+            is_replica,
+            queue: VecDeque::new(),
+            retry_queue: VecDeque::new(),
+            retrying_connection_count: 0,
+            idle_connections: VecDeque::new(),
+        });
+        Ok(self.nodes.len() as u16 - 1)
     }
 
     pub fn enqueue(&mut self, request: Request<T>) {
@@ -161,6 +214,10 @@ impl<'a, T> Router<'a, T> {
     }
 
     fn get_node_index(&self, request: &Request<T>) -> usize {
-        self.node_index_by_slot[usize::from(request.routing.slot)].into()
+        let indexes = match request.routing.is_write || request.retry_count > 0 {
+            true => &self.node_index_by_slot,
+            false => &self.read_index_by_slot,
+        };
+        indexes[usize::from(request.routing.slot)].into()
     }
 }

@@ -1,5 +1,6 @@
 //! The event loop of one generator thread.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
@@ -14,6 +15,7 @@ use tercet_testkit::{ClientStream, SlotOwner};
 use super::connection::{Connection, Input, ReplyGroup, State};
 use super::recorder::{Interval, Recorder};
 use super::router::{Request, Router};
+use super::shard::Shard;
 use super::{CONTROL_TIMEOUT, LoadConfig, Shared, WaitAof};
 use crate::poller::{Poller, Readiness};
 use crate::statistics::WRONG_ANSWER;
@@ -54,7 +56,10 @@ pub(super) struct Worker<'a, W: Workload> {
     connections_per_node: usize,
     /// The connection at which the next tick starts, so that every node gets reconnect attempts.
     connect_cursor: usize,
+    /// The last command is only for replicas.
     handshake: Vec<Vec<String>>,
+    /// The `send_time` and index of the connections whose output is held, earliest first.
+    held_connections: VecDeque<(Instant, usize)>,
     /// Operations that were generated and have no outcome yet.
     outstanding_count: usize,
     is_draining: bool,
@@ -67,10 +72,13 @@ impl<'a, W: Workload> Worker<'a, W> {
     pub fn new(
         shared: &'a Shared<'a>,
         workload: &'a W,
+        thread_index: usize,
         sender: Sender<(u64, Interval)>,
     ) -> anyhow::Result<Self> {
         let (config, endpoint) = (shared.run.config, shared.run.endpoint);
-        let mut router = Router::new(endpoint, shared.run.slots.clone());
+        let zone = config.client_zones.iter().cycle().nth(thread_index).map(String::as_str);
+        let mut router =
+            Router::new(endpoint, shared.run.slots.clone(), zone, config.replica_reads);
         router.update_slot_map(&shared.slot_map)?;
         let mut handshake = Vec::new();
         handshake
@@ -81,7 +89,7 @@ impl<'a, W: Workload> Worker<'a, W> {
                 .into_iter()
                 .map(|source| vec!["SCRIPT".into(), "LOAD".into(), source]),
         );
-        handshake.push(vec!["PING".into()]);
+        handshake.extend([vec!["PING".into()], vec!["READONLY".into()]]);
         Ok(Self {
             shared,
             config,
@@ -99,6 +107,7 @@ impl<'a, W: Workload> Worker<'a, W> {
             connect_cursor: 0,
             router,
             handshake,
+            held_connections: VecDeque::new(),
             outstanding_count: 0,
             is_draining: false,
             was_redirected: false,
@@ -149,7 +158,8 @@ impl<'a, W: Workload> Worker<'a, W> {
             }
             (0..self.router.nodes.len())
                 .for_each(|node_index| self.dispatch_requests(node_index, now));
-            self.poll_connections(wake_time);
+            let send_time = self.send_held_output(now);
+            self.poll_connections(send_time.map_or(wake_time, |time| time.min(wake_time)));
         }
         self.recorder.finish();
     }
@@ -217,17 +227,51 @@ impl<'a, W: Workload> Worker<'a, W> {
     }
 
     fn open_connection(&mut self, index: usize) -> io::Result<()> {
+        let command_count = self.count_handshake_commands(index);
         let connection = &mut self.connections[index];
-        let mut stream =
-            TcpStream::connect(self.router.nodes[connection.node_index].socket_address)?;
+        let node = &self.router.nodes[connection.node_index];
+        let mut stream = TcpStream::connect(node.socket_address)?;
         stream.set_nodelay(true)?;
+        if node.is_remote {
+            let traffic = &self.shared.run.zone_traffic;
+            connection.counted_socket = Some(traffic.add_socket(&stream, "Clients")?);
+        }
         self.poller.register(&mut stream, index)?;
         connection.stream = Some(ClientStream::new(stream, self.shared.run.endpoint.tls.as_ref()));
-        self.handshake
+        self.handshake[..command_count]
             .iter()
             .for_each(|arguments| encode_request(&mut connection.output, arguments));
         self.start_exchange(index, State::Handshaking, Instant::now() + CONTROL_TIMEOUT);
         Ok(())
+    }
+
+    fn count_handshake_commands(&self, index: usize) -> usize {
+        let node = &self.router.nodes[self.connections[index].node_index];
+        self.handshake.len() - usize::from(!node.is_replica)
+    }
+
+    /// The whole round trip precedes the request, so that an acknowledgement is seen at once and
+    /// the check for stale reads stays strict.
+    fn hold_remote_output(&mut self, index: usize, now: Instant) {
+        let (connection, round_trip) =
+            (&mut self.connections[index], self.config.client_round_trip);
+        if !round_trip.is_zero() && self.router.nodes[connection.node_index].is_remote {
+            self.held_connections
+                .push_back((*connection.send_time.insert(now + round_trip), index));
+        }
+    }
+
+    /// Returns when more is due.
+    fn send_held_output(&mut self, now: Instant) -> Option<Instant> {
+        while let Some((time, index)) = self.held_connections.pop_front_if(|held| held.0 <= now) {
+            let connection = &mut self.connections[index];
+            if connection.send_time.take_if(|send_time| *send_time == time).is_some()
+                && connection.flush().is_err()
+            {
+                self.close_connection(index, "disconnected");
+            }
+        }
+        self.held_connections.front().map(|held| held.0)
     }
 
     /// Fails the connection's requests. Their outcome is unknown, so none is sent again.
@@ -286,6 +330,7 @@ impl<'a, W: Workload> Worker<'a, W> {
             node.retrying_connection_count += usize::from(is_retry);
             self.connections[index].is_carrying_retries = is_retry;
             self.encode_pipeline(index);
+            self.hold_remote_output(index, now);
             self.start_exchange(index, State::Executing, now + self.config.get_timeout());
         }
     }
@@ -343,12 +388,12 @@ impl<'a, W: Workload> Worker<'a, W> {
 
     fn handle_input(&mut self, index: usize, input: &mut Input, now: Instant) -> io::Result<()> {
         loop {
-            let connection = &mut self.connections[index];
-            let reply_count = match connection.state {
-                State::Handshaking => self.handshake.len(),
-                State::Executing => connection.in_flight[0].1,
+            let reply_count = match self.connections[index].state {
+                State::Handshaking => self.count_handshake_commands(index),
+                State::Executing => self.connections[index].in_flight[0].1,
                 _ => 1,
             };
+            let connection = &mut self.connections[index];
             let Some(group) = input.take_replies(reply_count)? else { return Ok(()) };
             let bytes = &input.bytes[group.bytes.clone()];
             match connection.state {
@@ -389,6 +434,7 @@ impl<'a, W: Workload> Worker<'a, W> {
             (connection.state, connection.deadline) =
                 (State::Executing, now + self.config.get_timeout());
             self.encode_pipeline(index);
+            self.hold_remote_output(index, now);
         } else {
             connection.state = State::Idle;
             let node = &mut self.router.nodes[connection.node_index];
@@ -399,8 +445,8 @@ impl<'a, W: Workload> Worker<'a, W> {
     }
 
     fn handle_topology(&mut self, reply: &[u8]) {
-        let Ok(Some((Value::Array(entries), _))) = Value::parse(reply) else { return };
-        let slot_map: Vec<_> = entries.iter().filter_map(SlotOwner::parse).collect();
+        let Ok(Some((reply, _))) = Value::parse(reply) else { return };
+        let slot_map = Shard::parse_all(&reply).unwrap_or_default();
         if let Err(error) = self.router.update_slot_map(&slot_map) {
             self.recorder.record_error_sample(|| error.to_string());
         }
@@ -443,6 +489,10 @@ impl<'a, W: Workload> Worker<'a, W> {
         } else if routing.is_write && connection.needs_sync {
             connection.unsynced.push(request);
         } else {
+            if !routing.is_write && !self.config.client_zones.is_empty() {
+                let route = self.router.nodes[connection.node_index].get_read_route();
+                self.recorder.record_read_route(route, now - request.intended_time);
+            }
             self.outstanding_count -= 1;
             self.recorder.record_success(&request, now);
         }
@@ -464,7 +514,7 @@ impl<'a, W: Workload> Worker<'a, W> {
         }
         if let Some(owner) = parse_redirect(message) {
             self.was_redirected = true;
-            if let Err(error) = self.router.set_owner(&owner) {
+            if let Err(error) = self.router.set_owner(owner) {
                 self.recorder.record_error_sample(|| error.to_string());
             }
         }

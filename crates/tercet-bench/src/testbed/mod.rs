@@ -24,6 +24,7 @@ pub use self::read_limit::ReadLimit;
 pub use self::tercet::{TercetCluster, TercetConfig, sum_metric};
 use crate::generator::Endpoint;
 use crate::resources::ProcessMonitor;
+use crate::traffic::TrafficCounter;
 
 /// The host that nodes advertise.
 const PUBLIC_HOST: &str = "127.0.0.1";
@@ -54,6 +55,11 @@ pub trait Testbed: Send {
     /// Starts one more compute node beside each.
     fn double_compute_nodes(&mut self) -> anyhow::Result<()> {
         anyhow::bail!("only Tercet supports --double-compute-nodes")
+    }
+
+    /// Returns the counter of the proxied connections between zones.
+    fn get_zone_traffic(&self) -> Option<TrafficCounter> {
+        None
     }
 
     /// Returns the log of each Tercet node.

@@ -111,6 +111,9 @@ impl PeerCluster {
                 node.set_flag("--appendonly", "yes");
                 node.set_flag("--appendfsync", "always");
             }
+            if config.program.contains("valkey") {
+                node.set_flag("--availability-zone", node.zone.clone());
+            }
             node.argv.extend_from_slice(&config.arguments);
             listeners.insert(index, (node.address.clone(), index));
             listeners.push((format!("{PUBLIC_HOST}:{bus_port}"), index));

@@ -20,6 +20,7 @@ use tercet_testkit::{Node, NodeIndex};
 use super::{FaultKind, FaultTargets, PRIVATE_HOST};
 use crate::affinity::PROXY_THREAD_NAME;
 use crate::poller::Poller;
+use crate::traffic::{CountedSocket, TrafficCounter};
 
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(40);
 const LOSS_PROBABILITY: f64 = 0.01;
@@ -70,7 +71,8 @@ pub(super) struct ProxyConfig {
 }
 
 struct Network {
-    node_addresses: Vec<String>,
+    nodes: Vec<Node>,
+    zone_traffic: TrafficCounter,
     /// Indexed by sender, then by receiver.
     links: Vec<Vec<Link>>,
     /// The link of callers that are not nodes, or cannot be identified.
@@ -95,7 +97,8 @@ impl Proxy {
             nodes.iter().map(|receiver| create_link(sender.zone != receiver.zone)).collect()
         };
         let network = Arc::new(Network {
-            node_addresses: nodes.iter().map(|node| node.address.clone()).collect(),
+            nodes: nodes.to_vec(),
+            zone_traffic: TrafficCounter::default(),
             links: nodes.iter().map(create_row).collect(),
             default_link: create_link(!config.has_preamble),
             has_preamble: config.has_preamble,
@@ -118,6 +121,10 @@ impl Proxy {
             proxy.threads.push(builder.spawn(relay)?);
         }
         Ok(proxy)
+    }
+
+    pub fn get_zone_traffic(&self) -> TrafficCounter {
+        self.network.zone_traffic.clone()
     }
 
     /// Replaces [`ProxyConfig::zone_round_trip`] between two nodes.
@@ -246,6 +253,7 @@ impl<'a> Pipe<'a> {
 /// A proxied connection. Index 0 is the caller's socket and the pipe that reads from it.
 struct Session<'a> {
     sockets: [TcpStream; 2],
+    counted_socket: Option<CountedSocket>,
     pipes: [Pipe<'a>; 2],
     /// The listening node, until the caller has been identified.
     unidentified_callee: Option<NodeIndex>,
@@ -269,6 +277,7 @@ impl<'a> Session<'a> {
         }
         Ok(Self {
             sockets,
+            counted_socket: None,
             pipes: std::array::from_fn(|_| Pipe::new(&network.default_link)),
             unidentified_callee: network.has_preamble.then_some(callee),
             reset_count: 0,
@@ -293,9 +302,13 @@ impl<'a> Session<'a> {
         let Some(callee) = self.unidentified_callee else { return true };
         let mut bytes: &[u8] = self.pipes[0].bytes.make_contiguous();
         let Some(Ok(preamble)) = Preamble::read(&mut bytes).now_or_never() else { return false };
-        if let Some(caller) =
-            network.node_addresses.iter().position(|address| *address == preamble.address)
+        if let Some(caller) = network.nodes.iter().position(|node| node.address == preamble.address)
         {
+            if network.nodes[caller].zone != network.nodes[callee].zone {
+                let purpose = format!("{:?}", preamble.service);
+                let counted_socket = network.zone_traffic.add_socket(&self.sockets[0], &purpose);
+                self.counted_socket = Some(counted_socket.expect("cannot duplicate a socket"));
+            }
             self.pipes[0].link = &network.links[caller][callee];
             self.pipes[1].link = &network.links[callee][caller];
             self.reset_count = self.pipes[0].link.reset_count.load(Relaxed);

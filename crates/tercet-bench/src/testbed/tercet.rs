@@ -21,6 +21,7 @@ use super::{
 };
 use crate::generator::{Endpoint, get_slot_tag};
 use crate::resources::ProcessMonitor;
+use crate::traffic::TrafficCounter;
 
 /// Long enough to move tens of gigabytes back to a restarted node.
 const RECOVERY_TIMEOUT: Duration = Duration::from_mins(5);
@@ -460,6 +461,10 @@ impl Testbed for TercetCluster {
         }
         self.register_processes();
         Ok(())
+    }
+
+    fn get_zone_traffic(&self) -> Option<TrafficCounter> {
+        self.proxy.as_ref().map(Proxy::get_zone_traffic)
     }
 
     fn read_logs(&self) -> Vec<String> {

@@ -2,6 +2,7 @@
 
 mod game;
 mod game_data;
+mod hot_leaderboard;
 mod population;
 mod preload;
 mod template;
@@ -17,6 +18,7 @@ use tercet_resp::{Frame, encode_request, parse_frame, parse_integer};
 
 use self::game::Game;
 use self::game_data::GameData;
+use self::hot_leaderboard::HotLeaderboard;
 use self::population::{Population, PopulationConfig};
 use self::template::Templates;
 use crate::generator::{Endpoint, LoadConfig, Run, get_slot_tag};
@@ -76,6 +78,7 @@ pub trait Workload: Sync {
 }
 
 /// A cursor over complete replies. Each method returns `None` on a mismatch.
+#[derive(Clone)]
 pub struct Replies<'a>(&'a [u8]);
 
 impl<'a> Replies<'a> {
@@ -172,6 +175,10 @@ pub struct WorkloadConfig {
     #[arg(long, default_value_t = 5_000_000, value_parser = clap::value_parser!(u32).range(100..1_000_000_000))]
     pub leaderboard_members: u32,
 
+    /// Use only the first large leaderboard: 30 top-100 ranges and 30 ranks or scores for 2 increments
+    #[arg(long, conflicts_with_all = ["commands", "population"])]
+    pub hot_leaderboard: bool,
+
     /// Command template that replaces game, such as '80 GET key:<key> => <value>'; repeatable
     /// (see docs/benchmarking.md)
     #[arg(long = "command", value_name = "TEMPLATE")]
@@ -238,6 +245,8 @@ impl WorkloadConfig {
     pub fn measure(&self, run: &Run) -> anyhow::Result<Report> {
         let report = if self.population.population {
             run.execute(&Population::new(self, run.endpoint, run.config.part)?)?
+        } else if self.hot_leaderboard {
+            run.execute(&HotLeaderboard::new(self, run.endpoint)?)?
         } else if self.commands.is_empty() {
             run.execute(&Game::new(self, run.endpoint)?)?
         } else {

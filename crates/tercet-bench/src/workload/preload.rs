@@ -94,6 +94,7 @@ pub(super) fn write_data_set(
         timeout: Some(Duration::from_secs(30)),
         no_busy_poll: true,
         waitaof: None,
+        replica_reads: false,
         progress: false,
         ..load.clone()
     };

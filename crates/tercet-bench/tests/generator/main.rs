@@ -6,6 +6,7 @@ use tercet_bench::experiment::{Experiment, System};
 use tercet_bench::generator::{Endpoint, Run};
 use tercet_bench::recovery::sum_late_seconds_before;
 use tercet_bench::report::Report;
+use tercet_bench::traffic::ReadRoute;
 use tercet_testkit::{ClusterClient, ReferenceServer};
 
 fn parse_experiment(arguments: &str) -> Experiment {
@@ -223,4 +224,46 @@ fn generators_with_one_start_time_are_merged() {
     let expected_count = report.summary.success_count + late_report.summary.success_count;
     report.merge(late_report);
     assert_eq!(report.series[0].all.success_count, expected_count);
+}
+
+#[test]
+fn lowered_score_on_the_hot_leaderboard_is_a_wrong_answer() {
+    let (server, endpoint) = start_server(&[]);
+    let experiment = parse_experiment("--hot-leaderboard --rate 3000");
+    experiment.workload.preload(&endpoint, &experiment.load).unwrap();
+    server.connect().call(["COPY", "leaderboard:0", "{leaderboard:0}:old"]);
+    assert_no_failures(&measure_endpoint(&experiment, &endpoint).unwrap());
+    let report = std::thread::scope(|scope| {
+        let generator = scope.spawn(|| measure_endpoint(&experiment, &endpoint).unwrap());
+        while !generator.is_finished() {
+            server.connect().call(["COPY", "{leaderboard:0}:old", "leaderboard:0", "REPLACE"]);
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        generator.join().unwrap()
+    });
+    assert!(report.summary.wrong_answer_count > 0, "{}", report.format_details());
+}
+
+#[test]
+fn clients_in_zones_pay_the_round_trip_or_read_stale_replicas() {
+    let flags =
+        "--players 2 --rate 300 --connections 90 --zone-round-trip 40ms --client-zones a,b,c";
+    let mut experiment = parse_experiment(flags);
+    let mut testbed = experiment.start_testbed(System::ValkeyDurable).unwrap();
+    experiment.preload(System::ValkeyDurable, &*testbed).unwrap();
+    let report = experiment.measure(System::ValkeyDurable, &mut *testbed).unwrap();
+    assert_no_failures(&report);
+    assert!(report.zones.reads[&ReadRoute::RemoteOwner].get_percentiles().p50_ms >= 40.0);
+    // Two thirds of the operations cross zones, in at least two packets.
+    assert!(
+        report.zones.bytes["Clients"] > 70 * report.summary.success_count,
+        "{:?}",
+        report.zones
+    );
+
+    experiment.load.replica_reads = true;
+    let report = experiment.measure(System::ValkeyDurable, &mut *testbed).unwrap();
+    let routes = Vec::from_iter(report.zones.reads.keys().copied());
+    assert_eq!(routes, [ReadRoute::LocalOwner, ReadRoute::Replica]);
+    assert!(report.summary.wrong_answer_count > 0, "{}", report.format_details());
 }
