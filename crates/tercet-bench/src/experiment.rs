@@ -19,7 +19,7 @@ use crate::scaling::Limits;
 use crate::takeover::{LogTail, WrittenTail, write_ballast};
 use crate::takeover_steps::measure_steps;
 use crate::testbed::{
-    Fault, FaultKind, PeerCluster, PeerConfig, Replication, ScheduleResult, TercetCluster,
+    Fault, FaultKind, PeerCluster, PeerConfig, Replication, Resize, ScheduleResult, TercetCluster,
     TercetConfig, Testbed, run_in_network_namespace, run_observed_schedule, start_packet_loss,
 };
 use crate::workload::WorkloadConfig;
@@ -107,11 +107,12 @@ pub struct Experiment {
     #[arg(long = "fault", value_name = "FAULT")]
     pub faults: Vec<Fault>,
 
-    /// Start as many compute nodes again, at this time from the end of the warm-up. It is reported
-    /// like a fault that affects all slots
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    #[arg(conflicts_with_all = ["faults", "rounds"])]
-    pub double_compute_nodes: Option<Duration>,
+    /// Add or drain Tercet's nodes until it has these numbers, at a time from the end of the warm-up,
+    /// such as 12/6@30s; repeatable
+    #[arg(long = "resize", value_name = "COMPUTE/STORAGE@TIME")]
+    #[arg(conflicts_with_all = ["rounds", "zone_round_trip", "log_tail", "random_pauses"])]
+    #[arg(conflicts_with_all = ["measure_disk", "measure_fetches", "surge_factor"])]
+    pub resizes: Vec<Resize>,
 
     /// Measure the capacity, then offer half of it, and this multiple of it for half of the run
     #[arg(long = "surge", value_name = "FACTOR", value_parser = clap::value_parser!(u16).range(1..))]
@@ -249,15 +250,16 @@ impl Experiment {
                 // Without requests, the successors' keys have displaced keys that are in use.
                 self.workload.start_sessions(&testbed.get_endpoint(), &self.load)?;
             }
-            let _limited_processes =
-                self.get_read_limit().map(|limit| testbed.limit_reads(limit)).transpose()?;
+            testbed.set_read_limit(self.get_read_limit())?;
             let (mut report, schedule) = match (&tail, self.random_pauses) {
                 (Some(tail), _) => tail.measure_round(self, testbed),
                 (_, Some(duration)) => random_pauses::measure_round(self, testbed, duration),
                 _ if self.measure_disk => disk_usage::measure_round(self, testbed),
                 _ if self.measure_fetches => cold::measure_round(self, testbed),
+                _ if !self.resizes.is_empty() => self.measure_resizes(testbed),
                 _ => self.measure_load(system, testbed),
             }?;
+            testbed.set_read_limit(None)?;
             report.add_measurements(
                 successor_wait.map(|duration| ("successor wait s", duration.as_secs_f64())),
             );
@@ -322,6 +324,7 @@ impl Experiment {
         let mut builder = Cluster::builder()
             .compute_nodes(self.compute_nodes)
             .storage_nodes(self.storage_nodes)
+            .added_nodes(self.count_added_nodes())
             .threads(self.compute_threads);
         if self.log_tail.is_some() {
             builder = builder.env("TERCET_CHECKPOINT_MIN_TAIL", 4 * self.log_tail_size.as_u64());
@@ -384,7 +387,7 @@ impl Experiment {
         let mut load = self.load.clone();
         let is_durable_peer = matches!(system.get_peer(), Some((_, Replication::Durable)));
         load.waitaof = is_durable_peer.then_some(load.waitaof.unwrap_or(WaitAof::Pipelined));
-        if !self.faults.is_empty() || self.random_pauses.or(self.double_compute_nodes).is_some() {
+        if !self.faults.is_empty() || !self.resizes.is_empty() || self.random_pauses.is_some() {
             load.timeout.get_or_insert(FAULT_RUN_TIMEOUT);
         }
         let endpoint = testbed.get_endpoint();
@@ -417,8 +420,12 @@ impl Experiment {
             let mut survivors = endpoint.clone();
             let mut target_rss_bytes = 0;
             let mut first_fault = None;
-            let schedule =
-                run_observed_schedule(testbed, &self.faults, start_time, |kind, nodes| {
+            let schedule = run_observed_schedule(
+                testbed,
+                &self.faults,
+                &self.resizes,
+                start_time,
+                |kind, nodes| {
                     if kind.needs_loop_disks() && kind != FaultKind::PowerLoss {
                         return Ok(());
                     }
@@ -430,13 +437,8 @@ impl Experiment {
                         nodes.iter().filter_map(|node| Some(read_usage(node.pid)?.rss_bytes)).sum();
                     first_fault.get_or_insert((start_time.elapsed(), SystemTime::now()));
                     Ok(())
-                })?;
-            if let Some(offset) = self.double_compute_nodes {
-                std::thread::sleep((start_time + offset).saturating_duration_since(Instant::now()));
-                run.mark_affected(&endpoint.read_slot_map()?, &endpoint.addresses);
-                first_fault = Some((start_time.elapsed(), SystemTime::now()));
-                testbed.double_compute_nodes()?;
-            }
+                },
+            )?;
             let mut report = Report { label: system.get_name(), ..join_thread(generator)? };
             report.phases = summarize_phases(&self.phases, &report);
             for thread in background_threads {

@@ -12,6 +12,7 @@ mod contention;
 mod disk_usage;
 pub mod experiment;
 pub mod generator;
+pub mod moves;
 pub mod part;
 pub mod phase;
 pub mod plot;

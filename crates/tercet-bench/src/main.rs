@@ -3,11 +3,13 @@
 #![forbid(unsafe_code)]
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::Parser;
 use tercet_bench::experiment::{Experiment, System};
 use tercet_bench::generator::{Endpoint, LoadConfig, Run};
+use tercet_bench::moves::MoveHistory;
 use tercet_bench::phase::{PhaseStart, summarize_phases};
 use tercet_bench::recovery::measure_recovery;
 use tercet_bench::report::{Report, format_reports, format_summary, read_reports, write_json};
@@ -55,6 +57,17 @@ enum Command {
         pids: Vec<u32>,
         #[command(flatten)]
         target: Target,
+    },
+    /// Report when the slots of a running cluster move, after nodes are added or drained
+    Moves {
+        #[arg(long, value_parser = humantime::parse_duration)]
+        duration: Duration,
+        /// Print each sample to standard error
+        #[arg(long)]
+        progress: bool,
+        /// A command that prints the cluster's status, such as `-- tercet status --json`
+        #[arg(last = true, required = true)]
+        status_command: Vec<String>,
     },
     /// Run a published set of experiments
     Suite(SuiteConfig),
@@ -117,6 +130,16 @@ fn main() -> anyhow::Result<()> {
             pids.into_iter().for_each(|pid| monitor.add_process("server", pid));
             let report = workload.measure(&Run::new(&endpoint, &load, monitor))?;
             add_report(Report { label: endpoint.addresses[0].clone(), ..report });
+        }
+        Command::Moves { duration, progress, status_command } => {
+            let mut command = std::process::Command::new(&status_command[0]);
+            command.args(&status_command[1..]);
+            let history = MoveHistory::record(command, Instant::now(), duration, progress)?;
+            println!("{}", history.format_steps());
+            for (name, value) in history.get_measurements() {
+                println!("{name} {value:.2}");
+            }
+            return Ok(());
         }
         Command::Suite(config) => return config.run(),
         Command::Plot { file, output } => {

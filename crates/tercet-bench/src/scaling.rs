@@ -1,11 +1,15 @@
-//! Limits on disks and memory, and the fraction of a large cluster that an experiment stands for.
+//! The size of an experiment's cluster: its limits, the fraction of a large cluster that it stands
+//! for, and its changes during a run.
 
 use std::num::NonZeroU32;
 
 use bytesize::ByteSize;
 
-use crate::experiment::Experiment;
-use crate::testbed::ReadLimit;
+use crate::experiment::{Experiment, System};
+use crate::moves::MoveHistory;
+use crate::recovery::sum_late_seconds_before;
+use crate::report::Report;
+use crate::testbed::{ReadLimit, ScheduleResult, TercetCluster};
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Limits of Tercet's nodes")]
@@ -40,6 +44,36 @@ impl Experiment {
             ..self.limits
         };
         scaled
+    }
+
+    pub(crate) fn count_added_nodes(&self) -> u16 {
+        let mut resizes = self.resizes.clone();
+        resizes.sort_by_key(|resize| resize.start);
+        let (mut counts, mut added_count) = ([self.compute_nodes, self.storage_nodes], 0);
+        for resize in resizes {
+            let new_counts = [resize.compute_node_count, resize.storage_node_count];
+            added_count +=
+                (0..2).map(|index| new_counts[index].saturating_sub(counts[index])).sum::<u16>();
+            counts = new_counts;
+        }
+        added_count
+    }
+
+    /// Also reports when the slots move.
+    pub(crate) fn measure_resizes(
+        &self,
+        testbed: &mut TercetCluster,
+    ) -> anyhow::Result<(Report, ScheduleResult)> {
+        let command = testbed.cluster.build_command(&["status", "--json"]);
+        let (mut report, schedule) = self.measure_round(System::Tercet, testbed, |start_time| {
+            let history =
+                MoveHistory::record(command, start_time, self.load.duration, self.load.progress)?;
+            println!("{}", history.format_steps());
+            Ok(history.get_measurements())
+        })?;
+        let late_seconds = sum_late_seconds_before(&report, self.load.duration);
+        report.add_measurements([("late s", late_seconds)]);
+        Ok((report, schedule))
     }
 
     pub(crate) fn get_read_limit(&self) -> Option<ReadLimit> {

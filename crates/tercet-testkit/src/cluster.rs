@@ -13,6 +13,7 @@ use crate::{ClusterClient, DEFAULT_TIMEOUT, PortBlock, ProcessGroup, wait_for_va
 
 /// Ports reserved for [`Cluster::allocate_port`].
 const SPARE_PORT_COUNT: u16 = 30;
+const MAX_PORTS_PER_NODE: u16 = 4;
 
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq)]
 #[serde(rename_all = "lowercase")]
@@ -128,6 +129,7 @@ pub struct ClusterBuilder {
     environment: Vec<(String, String)>,
     binary: Option<PathBuf>,
     has_separate_hosts: bool,
+    added_node_count: u16,
 }
 
 impl ClusterBuilder {
@@ -166,6 +168,12 @@ impl ClusterBuilder {
         self
     }
 
+    /// Reserves ports for this many calls of [`Cluster::add_node`], beyond the first few.
+    pub fn added_nodes(mut self, count: u16) -> Self {
+        self.added_node_count = count;
+        self
+    }
+
     /// Waits for free CPU capacity, starts the cluster, and returns once every slot is served.
     pub fn start(self) -> Cluster {
         let binary = self.binary.clone().unwrap_or_else(find_tercet_binary);
@@ -174,7 +182,8 @@ impl ClusterBuilder {
         let node_count = 3 + self.storage_node_count + self.compute_node_count;
         let port_count =
             self.compute_node_count.next_multiple_of(20) + 2 * node_count + self.compute_node_count;
-        let mut ports = PortBlock::reserve(port_count + SPARE_PORT_COUNT);
+        let spare_count = SPARE_PORT_COUNT + MAX_PORTS_PER_NODE * self.added_node_count;
+        let mut ports = PortBlock::reserve(port_count + spare_count);
         let mut cluster = Cluster {
             settings: self,
             binary,
@@ -229,6 +238,7 @@ impl Cluster {
             environment: Vec::new(),
             binary: None,
             has_separate_hosts: false,
+            added_node_count: 0,
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod availability;
 mod connection;
+mod ramp;
 mod recorder;
 mod router;
 mod shard;
@@ -21,6 +22,7 @@ use tercet_testkit::{ClientTls, Connection, SlotOwner};
 
 use self::availability::Availability;
 pub use self::availability::get_slot_tag;
+pub use self::ramp::{Ramp, RampProgress};
 use self::recorder::Interval;
 use self::shard::Shard;
 use self::worker::Worker;
@@ -148,6 +150,11 @@ pub struct LoadConfig {
     #[arg(long, default_value_t = 0)]
     pub rate: u64,
 
+    /// Multiply the rate, and the online players of --population, by a factor that changes linearly
+    /// between these points, such as 1@1m,10@16m. It is 1 at the end of the warm-up
+    #[arg(long, value_name = "FACTOR@TIME,...", requires = "rate")]
+    pub ramp: Option<Ramp>,
+
     #[arg(skip)]
     pub surge: Option<Surge>,
 
@@ -243,7 +250,12 @@ impl LoadConfig {
 
     fn get_rate(&self, offset: Duration) -> f64 {
         let surge = self.surge.as_ref().filter(|surge| surge.offsets.contains(&offset));
-        surge.map_or(self.rate as f64, |surge| surge.rate)
+        let factor = self.get_ramp_progress(offset).get_factor();
+        surge.map_or(self.rate as f64 * factor, |surge| surge.rate)
+    }
+
+    fn get_ramp_progress(&self, offset: Duration) -> RampProgress {
+        self.ramp.as_ref().map(|ramp| ramp.get_progress(offset)).unwrap_or_default()
     }
 
     fn get_timeout(&self) -> Duration {
@@ -299,6 +311,11 @@ impl<'a> Run<'a> {
         let slots = 0..=SLOT_COUNT - 1;
         let (start_time, zone_traffic) = Default::default();
         Self { endpoint, config, monitor, start_time, slots, zone_traffic, is_slot_affected }
+    }
+
+    pub fn get_ramp_progress(&self) -> RampProgress {
+        let start_time = self.start_time.get().filter(|_| self.config.ramp.is_some());
+        self.config.get_ramp_progress(start_time.map(Instant::elapsed).unwrap_or_default())
     }
 
     /// Excludes the slots that `slot_map` gives to `addresses` from further figures for unaffected slots.

@@ -30,17 +30,24 @@ pub(super) const POPULATION_CASES: &[Case] = &[
     ("crash-3000", ALONE, "--fault kill:owner-0@5s --disk-iops 3000"),
     ("silent-machine-3000", ALONE, "--fault pause:owner-0@5s --disk-iops 3000"),
     ("silent-zone-3000", ALONE, "--fault pause:leader-zone@5s --disk-iops 3000"),
-    ("doubling-3000", ALONE, "--double-compute-nodes 5s --disk-iops 3000 --duration 4m"),
+    ("doubling-3000", ALONE, "--resize 12/3@5s --disk-iops 3000 --duration 4m"),
     ("restart-3000", ALONE, "--fault terminate:owner-0@5s+0s --disk-iops 3000 --duration 4m"),
     // Ten times the usual writes, and over twice the disk's bandwidth, until the fault.
     ("burst-silent-zone", ALONE, "--fault pause:leader-zone@10s --disk-iops 3000 --duration 70s \
         --background '--duration 10s --rate 15000 --pipeline 16 --keys 100000 --value-size 1000 --command \"SET burst:<key> <random>\"'"),
     ("crash-16000", ALONE, "--fault kill:owner-0@5s --disk-iops 16000 --disk-bandwidth 1GB"),
     ("silent-zone-16000", ALONE, "--fault pause:leader-zone@5s --disk-iops 16000 --disk-bandwidth 1GB"),
-    ("doubling-16000", ALONE, "--double-compute-nodes 5s --disk-iops 16000 --disk-bandwidth 1GB"),
+    ("doubling-16000", ALONE, "--resize 12/3@5s --disk-iops 16000 --disk-bandwidth 1GB"),
     ("quarter-crash", ALONE, "--fault kill:owner-0@5s --disk-iops 3000 --memory-percent 25"),
     ("quarter-silent-zone", ALONE, "--fault pause:leader-zone@5s --disk-iops 3000 --memory-percent 25"),
-    ("quarter-doubling", ALONE, "--double-compute-nodes 5s --disk-iops 3000 --memory-percent 25 --duration 4m"),
+    ("quarter-doubling", ALONE, "--resize 12/3@5s --disk-iops 3000 --memory-percent 25 --duration 4m"),
+];
+
+/// The load grows tenfold in 90 s, and the nodes are added in four steps, each 30 s before they are needed.
+#[rustfmt::skip]
+pub(super) const LAUNCH_CASES: &[Case] = &[
+    ("game", ALONE, ""),
+    ("population", ALONE, "--population --players 200000"),
 ];
 
 /// In each case, one request or pipeline for every connection takes longer than the clients' timeout.

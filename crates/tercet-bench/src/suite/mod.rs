@@ -9,7 +9,7 @@ use anyhow::ensure;
 use clap::ValueEnum;
 
 use self::cases::{
-    COLD_CASES, Case, LATENCY_CASES, MEMORY_CASES, OVERLOAD_CASES, POPULATION_CASES,
+    COLD_CASES, Case, LATENCY_CASES, LAUNCH_CASES, MEMORY_CASES, OVERLOAD_CASES, POPULATION_CASES,
     RECOVERY_CASES, TAKEOVER_CASES, THROUGHPUT_CASES,
 };
 use crate::experiment::{Experiment, System};
@@ -23,6 +23,8 @@ enum Suite {
     Recovery,
     /// The same with large players, of whom a tenth are online, and with limited disks
     Population,
+    /// Tenfold growth of the load and the nodes, and their return to the initial size
+    Launch,
     /// Latency, disk reads and CPU time while data is not resident
     Cold,
     /// Unavailability after each kind of failure, by data size and log tail
@@ -98,6 +100,17 @@ impl SuiteConfig {
                      --storage-nodes 3 --compute-threads 1 --leaderboard-members 100000 \
                      --threads 2 --no-busy-poll --duration 65s --wait-for-successors",
                     POPULATION_CASES,
+                    &mut add_result,
+                ),
+                Suite::Launch => self.run_cases(
+                    "--compute-nodes 3 --storage-nodes 3 --compute-threads 1 --rate 75000 \
+                     --disk-iops 3000 --scale-down 10 --leaderboard-members 100000 --threads 3 \
+                     --connections 150 --no-busy-poll --wait-for-successors --duration 4m \
+                     --ramp 1@30s,10@120s,10@150s,1@180s --phase steady@0s \
+                     --phase growth@15s --resize 9/6@15s --resize 15/6@40s --resize 21/12@60s \
+                     --resize 30/12@80s --phase peak@120s --phase shrinking@150s \
+                     --resize 15/12@170s --resize 3/3@185s --phase end@225s",
+                    LAUNCH_CASES,
                     &mut add_result,
                 ),
                 Suite::Cold => self.run_cases(
@@ -203,7 +216,7 @@ impl SuiteConfig {
                 |report| report.max_unavailability_seconds,
                 &path,
             ),
-            Suite::Latency | Suite::Cold | Suite::Overload => {
+            Suite::Latency | Suite::Launch | Suite::Cold | Suite::Overload => {
                 let first_runs: Vec<_> =
                     group_by_label(reports).iter().map(|(_, runs)| runs[0].clone()).collect();
                 draw_series(&first_runs, &path)

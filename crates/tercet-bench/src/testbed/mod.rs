@@ -8,6 +8,7 @@ mod peer;
 mod process_tree;
 mod proxy;
 mod read_limit;
+mod resize;
 mod tercet;
 
 use std::ops::Range;
@@ -21,6 +22,7 @@ pub(crate) use self::packet_loss::{run_in_network_namespace, start_packet_loss};
 pub use self::peer::{PeerCluster, PeerConfig, Replication};
 pub(crate) use self::process_tree::signal_process_trees;
 pub use self::read_limit::ReadLimit;
+pub use self::resize::Resize;
 pub use self::tercet::{TercetCluster, TercetConfig, sum_metric};
 use crate::generator::Endpoint;
 use crate::resources::ProcessMonitor;
@@ -52,9 +54,8 @@ pub trait Testbed: Send {
         index.with_context(|| format!("slot {slot} has no owner"))
     }
 
-    /// Starts one more compute node beside each.
-    fn double_compute_nodes(&mut self) -> anyhow::Result<()> {
-        anyhow::bail!("only Tercet supports --double-compute-nodes")
+    fn resize(&mut self, _: Resize) -> anyhow::Result<()> {
+        anyhow::bail!("only Tercet supports --resize")
     }
 
     /// Returns the counter of the proxied connections between zones.
@@ -87,13 +88,14 @@ pub fn run_schedule(
     schedule: &[Fault],
     start_time: Instant,
 ) -> anyhow::Result<ScheduleResult> {
-    run_observed_schedule(testbed, schedule, start_time, |_, _| Ok(()))
+    run_observed_schedule(testbed, schedule, &[], start_time, |_, _| Ok(()))
 }
 
-/// Like [`run_schedule`], but calls `before_injection` just before each fault.
+/// Like [`run_schedule`], but also applies `resizes`, and calls `before_injection` just before each fault.
 pub(crate) fn run_observed_schedule(
     testbed: &mut dyn Testbed,
     schedule: &[Fault],
+    resizes: &[Resize],
     start_time: Instant,
     mut before_injection: impl FnMut(FaultKind, Vec<&Node>) -> anyhow::Result<()>,
 ) -> anyhow::Result<ScheduleResult> {
@@ -102,12 +104,15 @@ pub(crate) fn run_observed_schedule(
         events.push((fault.start, index));
         events.extend(fault.duration.map(|duration| (fault.start + duration, index)));
     }
+    events.extend(resizes.iter().map(|resize| resize.start).zip(schedule.len()..));
     events.sort();
     let mut active_faults = vec![None; schedule.len()];
     let (mut injected_time, mut end_time) = (start_time, None);
     for (offset, index) in events {
         std::thread::sleep((start_time + offset).saturating_duration_since(Instant::now()));
-        if let Some((kind, targets)) = active_faults[index].take() {
+        if let Some(resize_index) = index.checked_sub(schedule.len()) {
+            testbed.resize(resizes[resize_index])?;
+        } else if let Some((kind, targets)) = active_faults[index].take() {
             end_time.get_or_insert_with(Instant::now);
             testbed.end_fault(kind, &targets)?;
         } else {

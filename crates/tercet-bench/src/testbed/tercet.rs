@@ -1,5 +1,6 @@
 //! A `tercet dev` cluster, optionally behind the proxy and on loop disks.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::PathBuf;
@@ -17,7 +18,8 @@ use super::disk::{LoopDisk, damage_files, empty_directory, list_files, replace_d
 use super::proxy::{Proxy, ProxyConfig};
 use super::read_limit::{LimitedProcess, ReadLimit};
 use super::{
-    Fault, FaultKind, FaultTargets, PRIVATE_HOST, PUBLIC_HOST, Testbed, signal_process_trees,
+    Fault, FaultKind, FaultTargets, PRIVATE_HOST, PUBLIC_HOST, Resize, Testbed,
+    signal_process_trees,
 };
 use crate::generator::{Endpoint, get_slot_tag};
 use crate::resources::ProcessMonitor;
@@ -48,9 +50,12 @@ pub struct TercetCluster {
     // must close its ports before they are released.
     disks: BTreeMap<NodeIndex, LoopDisk>,
     proxy: Option<Proxy>,
+    read_limit: Option<ReadLimit>,
+    limited_processes: BTreeMap<NodeIndex, LimitedProcess>,
     pub cluster: Cluster,
     /// Nodes that a fault has stopped or may stop.
     stopped_nodes: BTreeSet<NodeIndex>,
+    drained_nodes: Vec<NodeIndex>,
     monitor: ProcessMonitor,
     rng: SmallRng,
     credentials: Option<Credentials>,
@@ -61,6 +66,9 @@ impl TercetCluster {
         let mut testbed = Self {
             disks: BTreeMap::new(),
             proxy: None,
+            read_limit: None,
+            limited_processes: BTreeMap::new(),
+            drained_nodes: Vec::new(),
             cluster: config.builder.clone().start(),
             stopped_nodes: BTreeSet::new(),
             monitor: ProcessMonitor::default(),
@@ -278,12 +286,21 @@ impl TercetCluster {
         Ok(())
     }
 
-    /// Limits the running storage processes until the result is dropped.
-    pub(crate) fn limit_reads(&self, limit: ReadLimit) -> anyhow::Result<Vec<LimitedProcess>> {
-        let directories = self.get_data_directories(&self.cluster.find_nodes(Role::Storage));
-        (directories.iter())
-            .map(|(index, path)| LimitedProcess::new(self.cluster.node(*index).pid, path, limit))
-            .collect()
+    /// Limits the running storage processes, and those that a resize adds.
+    pub(crate) fn set_read_limit(&mut self, read_limit: Option<ReadLimit>) -> anyhow::Result<()> {
+        self.read_limit = read_limit;
+        let Some(limit) = read_limit else {
+            self.limited_processes.clear();
+            return Ok(());
+        };
+        for (index, path) in self.get_data_directories(&self.cluster.find_nodes(Role::Storage)) {
+            if let Entry::Vacant(entry) = self.limited_processes.entry(index) {
+                // A new process may not have created its directory yet.
+                let directory = path.parent().context("a data directory has no parent")?;
+                entry.insert(LimitedProcess::new(self.cluster.node(index).pid, directory, limit)?);
+            }
+        }
+        Ok(())
     }
 
     /// Returns how much of the storage nodes' files is in the page cache.
@@ -454,13 +471,11 @@ impl Testbed for TercetCluster {
         self.monitor.clone()
     }
 
-    fn double_compute_nodes(&mut self) -> anyhow::Result<()> {
-        for index in self.cluster.find_nodes(Role::Compute) {
-            let zone = self.cluster.node(index).zone.clone();
-            self.cluster.add_node(Role::Compute, &zone);
-        }
+    fn resize(&mut self, resize: Resize) -> anyhow::Result<()> {
+        ensure!(self.proxy.is_none(), "--resize cannot add nodes behind the proxy");
+        resize.apply(&mut self.cluster, &mut self.drained_nodes);
         self.register_processes();
-        Ok(())
+        self.set_read_limit(self.read_limit)
     }
 
     fn get_zone_traffic(&self) -> Option<TrafficCounter> {

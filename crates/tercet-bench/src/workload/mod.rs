@@ -5,6 +5,7 @@ mod game_data;
 mod hot_leaderboard;
 mod population;
 mod preload;
+mod sessions;
 mod template;
 mod text;
 
@@ -239,12 +240,12 @@ impl WorkloadConfig {
         if !self.population.population {
             return Ok(());
         }
-        Population::new(self, endpoint, load.part)?.start_sessions(endpoint, load)
+        Population::start_sessions(self, endpoint, load)
     }
 
     pub fn measure(&self, run: &Run) -> anyhow::Result<Report> {
         let report = if self.population.population {
-            run.execute(&Population::new(self, run.endpoint, run.config.part)?)?
+            run.execute(&Population::new(self, run)?)?
         } else if self.hot_leaderboard {
             run.execute(&HotLeaderboard::new(self, run.endpoint)?)?
         } else if self.commands.is_empty() {

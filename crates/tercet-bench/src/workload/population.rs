@@ -3,6 +3,7 @@
 //! A player has the keys of `game` and four more. The online players are a window that moves over
 //! the ring of all players by the wall clock, so consecutive and concurrent runs agree on it.
 
+use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
@@ -15,6 +16,7 @@ use tercet_resp::{SLOT_COUNT, encode_request};
 use super::game::{self, Game};
 use super::game_data::{GameData, format_member, get_player_slot};
 use super::preload::{DataSet, write_data_set};
+use super::sessions::Sessions;
 use super::text::{Text, ValuePool, format_integer, format_name, hash_pair};
 use super::{Replies, Round, Routing, Workload, WorkloadConfig, require};
 use crate::generator::{Endpoint, LoadConfig, Run};
@@ -149,7 +151,7 @@ impl PopulationData {
     /// `position` selects the part of the key that is read.
     fn encode_read(&self, player: u32, kind: KeyKind, position: u32, output: &mut Vec<u8>) {
         let key = &format_key(player, kind);
-        let mut encode_range = |command: &[u8], range: std::ops::Range<usize>| {
+        let mut encode_range = |command: &[u8], range: Range<usize>| {
             let [first, last] = &[range.start, range.end.saturating_sub(1)].map(format_integer);
             encode_request::<&[u8]>(output, &[command, key, first, last]);
         };
@@ -186,12 +188,12 @@ impl PopulationData {
         }
     }
 
-    fn get_history_page(position: u32) -> std::ops::Range<usize> {
+    fn get_history_page(position: u32) -> Range<usize> {
         let start = (position % (HISTORY_ENTRY_COUNT - HISTORY_PAGE_LENGTH + 1)) as usize;
         start..start + HISTORY_PAGE_LENGTH as usize
     }
 
-    fn get_save_page(&self, position: u32) -> std::ops::Range<usize> {
+    fn get_save_page(&self, position: u32) -> Range<usize> {
         let start = position as usize % self.save_bytes.max(1);
         start..self.save_bytes.min(start + SAVE_PAGE_BYTES)
     }
@@ -218,33 +220,6 @@ impl DataSet for PopulationData {
     }
 }
 
-/// Sessions are numbered in the order of their logins since the Unix epoch.
-#[derive(Clone, Copy)]
-struct Sessions {
-    player_count: u64,
-    online_count: u64,
-    length: Duration,
-}
-
-impl Sessions {
-    fn new(config: &WorkloadConfig) -> Self {
-        let player_count = u64::from(config.players.get());
-        let online_count =
-            (player_count * u64::from(config.population.online_percent)).div_ceil(100);
-        Self { player_count, online_count, length: config.population.session_length }
-    }
-
-    /// The number of the first session that has not started.
-    fn count_started(self) -> u64 {
-        let time = SystemTime::UNIX_EPOCH.elapsed().expect("the clock is after 1970");
-        (time.as_millis() * u128::from(self.online_count) / self.length.as_millis()) as u64
-    }
-
-    fn get_player(self, session: u64) -> u32 {
-        (session % self.player_count) as u32
-    }
-}
-
 #[derive(Debug)]
 pub(super) enum Operation {
     Game(game::Operation),
@@ -253,26 +228,31 @@ pub(super) enum Operation {
     Logout { player: u32 },
 }
 
-pub(super) struct Population {
+pub(super) struct Population<'a> {
+    run: &'a Run<'a>,
     game: Game,
     data: PopulationData,
     sessions: Sessions,
-    /// The sessions that this generator starts and ends. It uses all online players.
-    part: Part,
     login_count: AtomicU64,
-    /// Counts the sessions that have ended, plus the number of online players.
     logout_count: AtomicU64,
     /// By slot, one more than the number of its last player, or 0.
     last_players: Vec<AtomicU64>,
 }
 
-impl Population {
-    pub fn new(config: &WorkloadConfig, endpoint: &Endpoint, part: Part) -> anyhow::Result<Self> {
-        let (game, sessions) = (Game::new(config, endpoint)?, Sessions::new(config));
-        let [login_count, logout_count] = [sessions.count_started(); 2].map(AtomicU64::new);
+impl<'a> Population<'a> {
+    pub fn new(config: &WorkloadConfig, run: &'a Run<'a>) -> anyhow::Result<Self> {
+        let online_percent = config.population.online_percent;
+        let factor = run.config.ramp.as_ref().map_or(1.0, |ramp| ramp.get_max_factor());
+        anyhow::ensure!(
+            f64::from(online_percent) * factor <= 100.0,
+            "--online-percent {online_percent} times the --ramp factor {factor} exceeds 100"
+        );
+        let (game, sessions) = (Game::new(config, run.endpoint)?, Sessions::new(config));
+        let active = sessions.get_active_range(SystemTime::now(), run.get_ramp_progress());
+        let [login_count, logout_count] = [active.end, active.start].map(AtomicU64::new);
         let last_players = (0..SLOT_COUNT).map(|_| AtomicU64::new(0)).collect();
         let data = PopulationData::new(config);
-        Ok(Self { game, data, sessions, part, login_count, logout_count, last_players })
+        Ok(Self { run, game, data, sessions, login_count, logout_count, last_players })
     }
 
     pub fn preload(
@@ -286,18 +266,25 @@ impl Population {
 
     /// Logs the online players in, and sends about a minute of their operations in a few seconds.
     /// A cache keeps a key only after several uses.
-    pub fn start_sessions(&self, endpoint: &Endpoint, load: &LoadConfig) -> anyhow::Result<()> {
-        let first_session = self.sessions.count_started() - self.sessions.online_count;
-        write_data_set(endpoint, load, &Logins { population: self, first_session })?;
-        let load = LoadConfig {
+    pub fn start_sessions(
+        config: &WorkloadConfig,
+        endpoint: &Endpoint,
+        load: &LoadConfig,
+    ) -> anyhow::Result<()> {
+        let load = &LoadConfig {
             rate: load.rate * INITIAL_RATE_FACTOR,
+            ramp: None,
             duration: INITIAL_LOAD_DURATION,
             warmup: Duration::ZERO,
             timeout: None,
             progress: false,
             ..load.clone()
         };
-        let report = Run::new(endpoint, &load, Default::default()).execute(self)?;
+        let run = Run::new(endpoint, load, Default::default());
+        let population = &Population::new(config, &run)?;
+        let sessions = population.get_active_sessions();
+        write_data_set(endpoint, load, &Logins { population, sessions })?;
+        let report = run.execute(population)?;
         let wrong_count = report.summary.wrong_answer_count;
         anyhow::ensure!(
             wrong_count == 0,
@@ -310,6 +297,10 @@ impl Population {
     fn create_login(&self, player: u32) -> Operation {
         Operation::Login { player, game_reads: self.game.create_reads(player) }
     }
+
+    fn get_active_sessions(&self) -> Range<u64> {
+        self.sessions.get_active_range(SystemTime::now(), self.run.get_ramp_progress())
+    }
 }
 
 /// Advances `counter` past the next session of `part` and returns that session, or to `limit` if
@@ -320,7 +311,7 @@ fn take_session(counter: &AtomicU64, limit: u64, part: Part) -> Option<u64> {
         .find(|&session| part.contains(session))
 }
 
-impl Workload for Population {
+impl Workload for Population<'_> {
     type Operation = Operation;
 
     fn get_scripts(&self) -> Vec<String> {
@@ -328,18 +319,19 @@ impl Workload for Population {
     }
 
     fn generate(&self, rng: &mut SmallRng) -> Option<(Operation, Routing)> {
-        let Self { sessions, login_count, logout_count, .. } = self;
+        let active = self.get_active_sessions();
         let route = |player, is_write| Routing::new(get_player_slot(player), is_write);
-        if let Some(count) = take_session(logout_count, login_count.load(Relaxed), self.part) {
-            let player = sessions.get_player(count - sessions.online_count);
+        let part = self.run.config.part;
+        if let Some(session) = take_session(&self.logout_count, active.start, part) {
+            let player = self.sessions.get_player(session);
             return Some((Operation::Logout { player }, route(player, true)));
         }
-        if let Some(session) = take_session(login_count, sessions.count_started(), self.part) {
-            let player = sessions.get_player(session);
+        if let Some(session) = take_session(&self.login_count, active.end, part) {
+            let player = self.sessions.get_player(session);
             return Some((self.create_login(player), route(player, false)));
         }
-        let age = rng.random_range(1..=sessions.online_count);
-        let player = sessions.get_player(login_count.load(Relaxed) - age);
+        let session = rng.random_range(active.start..active.end.max(active.start + 1));
+        let player = self.sessions.get_player(session);
         self.last_players[usize::from(get_player_slot(player))]
             .store(u64::from(player) + 1, Relaxed);
         let kind = match rng.random_range(0..100) {
@@ -398,21 +390,21 @@ impl Workload for Population {
 
 /// The logins of the players that are online.
 struct Logins<'a> {
-    population: &'a Population,
-    first_session: u64,
+    population: &'a Population<'a>,
+    sessions: Range<u64>,
 }
 
 impl Logins<'_> {
     const KEY_COUNT: u64 = 7;
 
     fn get_player(&self, command_index: u64) -> u32 {
-        self.population.sessions.get_player(self.first_session + command_index / Self::KEY_COUNT)
+        self.population.sessions.get_player(self.sessions.start + command_index / Self::KEY_COUNT)
     }
 }
 
 impl DataSet for Logins<'_> {
     fn get_command_count(&self) -> u64 {
-        Self::KEY_COUNT * self.population.sessions.online_count
+        Self::KEY_COUNT * (self.sessions.end - self.sessions.start)
     }
 
     fn get_slot(&self, command_index: u64) -> u16 {
