@@ -12,6 +12,7 @@ mod delta;
 mod groups;
 pub mod message;
 pub mod planner;
+mod read_replicas;
 mod reader_position;
 mod replica_recovery;
 mod report;
@@ -28,6 +29,9 @@ pub use certificate::*;
 pub use change_times::ChangeTimes;
 pub use command::*;
 pub use delta::TopologyDelta;
+pub use read_replicas::{
+    MAX_REPLICA_READ_LATENCY, READ_REPLICAS_VERSION, ReadReplica, ReadReplicaListing,
+};
 pub use reader_position::{FOLLOW_LOG_VERSION, READER_POSITION_VERSION, ReaderPosition};
 pub use replica_recovery::*;
 pub use report::*;

@@ -5,8 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tercet_log::{DiskMark, Incarnation, LEASE_DURATION, NodeId, Slot, SlotRange};
 
-use crate::CertificateStatus;
 use crate::round_trips::find_quorum_round_trip;
+use crate::{CertificateStatus, ReadReplica};
 
 /// A storage node also reports at once when one of its lists changes.
 pub const STORAGE_REPORT_INTERVAL: Duration = LEASE_DURATION;
@@ -136,6 +136,10 @@ pub struct ComputeReport {
     pub is_cold: bool,
     /// For each storage node, the median of a [`crate::LatencyWindow`] of its answers to renewals.
     pub storage_round_trips: Vec<(NodeId, Duration)>,
+    /// The node's ports for the primaries whose hot keys it has loaded.
+    pub read_replicas: Vec<ReadReplica>,
+    /// See [`crate::MAX_REPLICA_READ_LATENCY`].
+    pub are_replica_reads_slow: bool,
 }
 
 impl ComputeReport {

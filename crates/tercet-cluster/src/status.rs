@@ -10,7 +10,8 @@ use tercet_log::{Epoch, NodeId, Slot};
 use tercet_wire::{ClusterVersion, decode_message};
 
 use crate::{
-    CertificateKind, CertificateStatus, KeyLoad, ReaderPosition, ReplicaSet, SlotLoad, Topology,
+    CertificateKind, CertificateStatus, KeyLoad, ReadReplica, ReaderPosition, ReplicaSet, SlotLoad,
+    Topology,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -64,6 +65,9 @@ pub struct ClusterStatus {
     /// they would be fetched on demand.
     #[serde(default)]
     pub awaited_hot_key_count: u64,
+    /// The controllers have `--read-replicas`.
+    #[serde(default)]
+    pub has_read_replicas: bool,
 }
 
 impl ClusterStatus {
@@ -72,6 +76,21 @@ impl ClusterStatus {
         let readers =
             self.readers.iter().filter(move |(_, position)| !position.has_expired(now_ms));
         readers.map(|(name, position)| (name, position.advance_time_ms))
+    }
+
+    /// With read replicas, the successor and the primary of each that clients are not told of.
+    pub fn list_missing_read_replicas(&self) -> Vec<(&ComputeStatus, &ComputeStatus)> {
+        let nodes = BTreeMap::from_iter(self.compute_nodes.iter().map(|node| (node.id, node)));
+        let mut pairs = Vec::new();
+        for &primary in nodes.values().filter(|node| self.has_read_replicas && node.slot_count > 0)
+        {
+            for &node in primary.successors.iter().filter_map(|id| nodes.get(id)) {
+                if !node.read_replicas.iter().any(|replica| replica.primary == primary.id) {
+                    pairs.push((node, primary));
+                }
+            }
+        }
+        pairs
     }
 
     /// Each certificate of a node that is in use, with the node's address.
@@ -266,6 +285,9 @@ pub struct ComputeStatus {
     pub successors: Vec<NodeId>,
     #[serde(default)]
     pub certificates: Vec<CertificateStatus>,
+    /// The ports on which the node is listed as a replica of other nodes.
+    #[serde(default)]
+    pub read_replicas: Vec<ReadReplica>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

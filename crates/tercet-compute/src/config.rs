@@ -1,6 +1,7 @@
 //! Flags of the compute role.
 
 use std::num::NonZeroUsize;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -30,6 +31,11 @@ pub struct ComputeConfig {
     /// [default: none]
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub replica_listen: Option<String>,
+
+    /// Client ports on the host of --listen, one for each node of which this is a read replica
+    /// [default: free ports]
+    #[arg(long, value_name = "FIRST-LAST", value_parser = parse_port_range)]
+    pub follower_ports: Option<RangeInclusive<u16>>,
 
     /// Memory that the process may use; it determines the default of --max-memory, and can lower
     /// --max-clients and --max-request-buffer [default: the cgroup's limit, or the machine's memory]
@@ -116,6 +122,13 @@ pub struct OwnershipConfig {
     pub loader_threads: Option<NonZeroUsize>,
 }
 
+fn parse_port_range(text: &str) -> Result<RangeInclusive<u16>, &'static str> {
+    (text.split_once('-'))
+        .and_then(|(first, last)| Some(first.parse().ok()?..=last.parse().ok()?))
+        .filter(|range| !range.is_empty() && *range.start() > 0)
+        .ok_or("expected two ports in ascending order, such as 6381-6384")
+}
+
 fn parse_size(text: &str) -> Result<ByteSize, String> {
     let size: ByteSize = text.parse()?;
     if size < ByteSize::mb(1) { Err("expected at least 1MB".to_owned()) } else { Ok(size) }
@@ -131,6 +144,11 @@ pub enum ReadMode {
     /// Confirm them with the storage node in this zone if its --host differs and its clock agrees, and otherwise as quorum does
     #[default]
     Zone,
+}
+
+/// `address` is a validated `HOST:PORT`.
+pub(crate) fn replace_port(address: &str, port: u16) -> String {
+    format!("{}:{port}", address.rsplit_once(':').map_or(address, |(host, _)| host))
 }
 
 /// Splits a validated `HOST:PORT`. Redis writes IPv6 hosts without brackets.

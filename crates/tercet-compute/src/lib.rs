@@ -23,6 +23,7 @@ pub mod event_loops;
 mod execution;
 mod expiry;
 mod feed_manager;
+mod follower_ports;
 mod forwarding;
 #[cfg(test)]
 mod golden_tests;
@@ -74,6 +75,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
 pub use crate::config::ComputeConfig;
+use crate::config::replace_port;
 use crate::event_loops::EventLoops;
 pub use crate::metadata::convert_restored_value;
 use crate::node::Node;
@@ -152,9 +154,6 @@ async fn bind_bus(
     network: &Network,
     runtime: &Handle,
 ) -> anyhow::Result<(Listener, String)> {
-    let replace_port = |address: &str, port: u16| {
-        format!("{}:{port}", address.rsplit_once(':').map_or(address, |(host, _)| host))
-    };
     let address = config.bus_listen.clone().unwrap_or_else(|| replace_port(&config.node.listen, 0));
     let network = network.clone();
     let listener = runtime.spawn(async move { network.bind(&address).await }).await??;

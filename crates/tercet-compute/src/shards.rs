@@ -1,11 +1,12 @@
-//! The cluster as clients see it. Each compute node is a shard: a primary, and its replica endpoint.
+//! The cluster as clients see it. Each compute node is a shard: a primary, its own replica endpoint,
+//! and the read replicas that follow it.
 
 use std::collections::{BTreeMap, HashMap};
 use std::fmt::Write;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tercet_cluster::{ComputeNode, Topology};
+use tercet_cluster::{ComputeNode, ReadReplica, Topology};
 use tercet_commands::ServerCommand;
 use tercet_log::{Epoch, NodeId, Slot, SlotRange};
 use tercet_resp::{Protocol, ReplyWriter};
@@ -88,7 +89,6 @@ fn collect_ranges(topology: &Topology, unadvertised_slots: &[Slot]) -> Vec<(Slot
 }
 
 pub(crate) struct Shard {
-    node: Arc<ComputeNode>,
     pub ranges: Vec<SlotRange>,
     pub epoch: Epoch,
     /// A failed owner counts as healthy until its slots are served elsewhere, because some clients
@@ -102,22 +102,31 @@ pub(crate) struct Endpoint {
     /// Redis's 40-digit node ID.
     pub name: String,
     pub role: EndpointRole,
+    node: Arc<ComputeNode>,
     port: u16,
 }
 
-impl Shard {
+impl Endpoint {
+    fn new(topology: &Topology, id: NodeId, role: EndpointRole, port: u16) -> Self {
+        let node = topology.compute_nodes[&id].clone();
+        Self { name: format_node_name(topology, id, role), role, node, port }
+    }
+
     fn get_host(&self) -> &str {
         split_address(&self.node.address).0
     }
+}
 
+impl Shard {
     /// A line of CLUSTER NODES, without its newline. `own_name` is that of the answering endpoint.
     pub fn format_line(&self, endpoint: &Endpoint, own_name: &str) -> String {
-        let (Endpoint { name, role, port }, host, epoch) = (endpoint, self.get_host(), self.epoch);
-        let bus_port = split_address(&self.node.bus_address).1;
+        let Endpoint { name, role, node, port } = endpoint;
+        let (host, bus_port) = (endpoint.get_host(), split_address(&node.bus_address).1);
+        let epoch = self.epoch;
         let own_flag = if name == own_name { "myself," } else { "" };
         let (role_flag, primary, ranges) = match role {
             EndpointRole::Primary => ("master", "-", &self.ranges[..]),
-            EndpointRole::Replica => ("slave", &*self.endpoints[0].name, &[][..]),
+            _ => ("slave", &*self.endpoints[0].name, &[][..]),
         };
         let (health_flag, link) =
             if self.has_failed { (",fail", "disconnected") } else { ("", "connected") };
@@ -131,7 +140,7 @@ impl Shard {
 }
 
 pub(crate) fn format_node_name(topology: &Topology, node: NodeId, role: EndpointRole) -> String {
-    format!("{:08x}{}{:08x}{:08x}", node.0, topology.cluster_id, role as u32, node.0)
+    format!("{:08x}{}{:08x}{:08x}", node.0, topology.cluster_id, role.get_number(), node.0)
 }
 
 /// Every compute node. One that is down stays listed, because some clients refuse a redirect to a
@@ -147,11 +156,9 @@ pub(crate) fn collect_shards(
             (EndpointRole::Primary, Some(split_address(&node.address).1)),
             (EndpointRole::Replica, node.replica_port),
         ];
-        let endpoints = ports.into_iter().filter_map(|(role, port)| {
-            Some(Endpoint { name: format_node_name(topology, id, role), role, port: port? })
-        });
+        let endpoints = (ports.into_iter())
+            .filter_map(|(role, port)| Some(Endpoint::new(topology, id, role, port?)));
         let shard = Shard {
-            node: node.clone(),
             ranges: Vec::new(),
             epoch: Epoch(0),
             has_failed: node.is_down && id != own_id,
@@ -164,6 +171,18 @@ pub(crate) fn collect_shards(
             shard.ranges.push(range);
             shard.has_failed = false;
         });
+    }
+    for &id in topology.compute_nodes.keys() {
+        for ReadReplica { primary, port } in topology.list_read_replicas(id) {
+            if let Some(shard) = shards.get_mut(&primary).filter(|shard| !shard.has_failed) {
+                shard.endpoints.push(Endpoint::new(
+                    topology,
+                    id,
+                    EndpointRole::Follower(port),
+                    port,
+                ));
+            }
+        }
     }
     for owner in topology.slots.ranges().iter().filter_map(|range| range.1.advertised_owner) {
         shards.entry(owner.node).and_modify(|shard| shard.epoch = shard.epoch.max(owner.epoch));
@@ -184,10 +203,12 @@ fn write_slots(
         reply.write_integer(range.last.into());
         for endpoint in &shard.endpoints {
             reply.write_array_header(4);
-            reply.write_bulk(shard.get_host());
+            reply.write_bulk(endpoint.get_host());
             reply.write_integer(endpoint.port.into());
             reply.write_bulk(&endpoint.name);
-            reply.write_map_header(0);
+            reply.write_map_header(1);
+            reply.write_bulk("availability-zone");
+            reply.write_bulk(&endpoint.node.zone);
         }
     }
 }
@@ -195,7 +216,6 @@ fn write_slots(
 fn write_shards(shards: &BTreeMap<NodeId, Shard>, uses_tls: bool, reply: &mut ReplyWriter) {
     reply.write_array_header(shards.len());
     for shard in shards.values() {
-        let host = shard.get_host();
         reply.write_map_header(2);
         reply.write_bulk("slots");
         reply.write_array_header(shard.ranges.len() * 2);
@@ -205,7 +225,8 @@ fn write_shards(shards: &BTreeMap<NodeId, Shard>, uses_tls: bool, reply: &mut Re
         }
         reply.write_bulk("nodes");
         reply.write_array_header(shard.endpoints.len());
-        for Endpoint { name, role, port } in &shard.endpoints {
+        for endpoint @ Endpoint { name, role, port, .. } in &shard.endpoints {
+            let host = endpoint.get_host();
             reply.write_map_header(7);
             for text in ["id", name, if uses_tls { "tls-port" } else { "port" }] {
                 reply.write_bulk(text);

@@ -46,6 +46,13 @@ pub struct ControllerConfig {
     /// What to make equal between compute nodes
     #[arg(long, value_enum, default_value_t = BalanceCriterion::Load)]
     pub balance_by: BalanceCriterion,
+
+    // Clients with zone affinity then read in their own zone, and three nodes serve a hot slot's reads.
+    // It is off because every node then holds the hot keys of a second share, whether or not clients
+    // read them. Turn it on for clients that read from replicas. See journal/read-replica-endpoints.md.
+    /// Keep each slot's hot keys in all three zones, and list those nodes as its replicas
+    #[arg(long)]
+    pub read_replicas: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -79,6 +86,7 @@ impl ControllerConfig {
             storage_replacement_delay: self.storage_replacement_delay,
             degraded_round_trip: self.degraded_round_trip,
             is_weighted_by_load: self.balance_by == BalanceCriterion::Load,
+            has_read_replicas: self.read_replicas,
         }
     }
 }

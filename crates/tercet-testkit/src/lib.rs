@@ -18,6 +18,7 @@ mod cluster;
 mod known_failure;
 mod process_group;
 mod proxy;
+mod read_replicas;
 mod reference_server;
 mod reservation;
 mod shifted_clock;
@@ -30,6 +31,7 @@ pub use cluster::{Cluster, ClusterBuilder, Node, NodeIndex, Role, find_tercet_bi
 pub use known_failure::{KnownLimits, expect_known_failure};
 pub use process_group::ProcessGroup;
 pub use proxy::Proxy;
+pub use read_replicas::ListedReplica;
 pub use reference_server::ReferenceServer;
 pub use reservation::PortBlock;
 pub use shifted_clock::ShiftedClock;

@@ -13,6 +13,7 @@ mod latency_statistics;
 mod liveness;
 mod membership;
 mod partition;
+mod read_replicas;
 mod recipients;
 mod registration;
 mod replicas;
@@ -35,6 +36,7 @@ use self::distribution::Tolerance;
 use self::handoff::HandoffPlanner;
 use self::liveness::{Liveness, Process, Reports};
 use self::membership::MembershipPlanner;
+use self::read_replicas::ReadReplicaPlanner;
 use self::replicas::ReplicaPlanner;
 use self::retries::RetryDelays;
 use self::successors::SuccessorPlanner;
@@ -60,6 +62,8 @@ pub struct PlannerConfig {
     pub degraded_round_trip: Duration,
     /// If `false`, memory and request rate are ignored and every slot has the same weight.
     pub is_weighted_by_load: bool,
+    /// Both successors of each node follow its slots, and clients may read from them.
+    pub has_read_replicas: bool,
 }
 
 impl Default for PlannerConfig {
@@ -70,6 +74,7 @@ impl Default for PlannerConfig {
             storage_replacement_delay: Duration::from_secs(120),
             degraded_round_trip: Duration::from_millis(15),
             is_weighted_by_load: true,
+            has_read_replicas: false,
         }
     }
 }
@@ -92,6 +97,7 @@ pub struct Planner {
     balancing: BalancePlanner,
     handoffs: HandoffPlanner,
     successors: SuccessorPlanner,
+    read_replicas: ReadReplicaPlanner,
     replicas: ReplicaPlanner,
 }
 
@@ -134,6 +140,7 @@ impl Planner {
             balancing: BalancePlanner::default(),
             handoffs: HandoffPlanner::default(),
             successors: SuccessorPlanner::default(),
+            read_replicas: ReadReplicaPlanner::default(),
             replicas: ReplicaPlanner::default(),
         }
     }
@@ -207,6 +214,7 @@ impl Planner {
         self.takeovers.plan_commands(&mut round);
         self.handoffs.plan_commands(&mut round, &mut self.balancing, &self.degradation);
         self.successors.plan_commands(&mut round);
+        self.read_replicas.plan_commands(&mut round);
         self.replicas.plan_commands(&mut round, &self.takeovers);
         round.commands
     }

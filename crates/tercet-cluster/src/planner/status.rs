@@ -30,6 +30,7 @@ impl Planner {
             are_moves_frozen: topology.are_moves_frozen,
             backup: crate::status::BackupStatus::read(topology),
             readers: crate::ReaderPosition::list_by_name(topology),
+            has_read_replicas: topology.has_read_replicas(),
             leader_address,
             controllers,
             ..Default::default()
@@ -203,6 +204,9 @@ fn add_nodes(status: &mut ClusterStatus, topology: &Topology, liveness: &Livenes
             commit_latency_p99_ms: report.commit_latency_p99.map(to_milliseconds),
             is_clock_skewed: report.is_clock_skewed,
             successors: node.successors.clone(),
+            read_replicas: (topology.list_read_replicas(id).into_iter())
+                .filter(|replica| replica.primary != id)
+                .collect(),
             certificates: report.certificates.clone(),
         });
     }

@@ -6,6 +6,7 @@ mod evacuation;
 mod failed_links;
 mod mock_cluster;
 mod overload;
+mod read_replicas;
 mod registration;
 mod replica_change;
 mod replica_recovery;

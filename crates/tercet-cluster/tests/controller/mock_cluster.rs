@@ -53,6 +53,7 @@ pub struct MockNode {
     pub loading_slot_count: u32,
     pub awaited_hot_key_count: u64,
     pub is_cold: bool,
+    pub are_replica_reads_slow: bool,
     round_trip_window: RoundTripWindow,
     last_renewal_time: Time,
 }
@@ -362,6 +363,11 @@ impl MockCluster {
                     partly_resident_slot_count: node.loading_slot_count,
                     awaited_hot_key_count: node.awaited_hot_key_count,
                     is_cold: node.is_cold,
+                    read_replicas: (topology.list_followed_primaries(id).into_iter())
+                        .filter(|_| node.awaited_hot_key_count == 0)
+                        .map(|primary| ReadReplica { primary, port: primary.0 as u16 })
+                        .collect(),
+                    are_replica_reads_slow: node.are_replica_reads_slow,
                     stalled_slots: node.stalled_slots.clone(),
                     ..Default::default()
                 };

@@ -94,6 +94,12 @@ impl ServerContext<'_> {
         self.reply.write_bulk(self.format_own_name(role));
     }
 
+    pub(super) fn execute_cluster_myshardid(&mut self) {
+        let topology = self.node.controller.get_topology();
+        let id = self.node.find_primary(self.session.client.endpoints.role);
+        self.reply.write_bulk(format_node_name(&topology, id, EndpointRole::Primary));
+    }
+
     pub(super) fn execute_cluster_replicas(&mut self, name: &[u8]) -> CommandResult {
         let shard = self.find_shard(name)?;
         if shard.endpoints[0].name.as_bytes() != name {
@@ -118,7 +124,8 @@ impl ServerContext<'_> {
             self.reply.write_integer(REPLICATION_OFFSET);
             return self.reply.write_array_header(0);
         }
-        let (host, port) = split_address(self.node.config.node.advertised_address());
+        let address = self.node.find_primary_address(self.session.client.endpoints.role);
+        let (host, port) = split_address(&address);
         self.reply.write_array_header(5);
         self.reply.write_bulk("slave");
         self.reply.write_bulk(host);

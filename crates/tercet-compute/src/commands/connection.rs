@@ -82,7 +82,7 @@ impl ServerContext<'_> {
         self.session.set_protocol(protocol);
         let reply = &mut self.reply;
         reply.protocol = protocol;
-        reply.write_map_header(7);
+        reply.write_map_header(8);
         for text in ["server", "redis", "version", REDIS_VERSION, "proto"] {
             reply.write_bulk(text);
         }
@@ -94,6 +94,8 @@ impl ServerContext<'_> {
             reply.write_bulk(text);
         }
         reply.write_array_header(0);
+        reply.write_bulk("availability_zone");
+        reply.write_bulk(&self.node.config.node.zone);
         Ok(())
     }
 

@@ -155,7 +155,8 @@ fn write_replication(node: &Node, report: &mut Report) {
     if report.role == EndpointRole::Primary {
         report.add_field("role", "master");
     } else {
-        let (host, port) = split_address(node.config.node.advertised_address());
+        let address = node.find_primary_address(report.role);
+        let (host, port) = split_address(&address);
         report.add_field("role", "slave");
         report.add_field("master_host", host);
         report.add_field("master_port", port);

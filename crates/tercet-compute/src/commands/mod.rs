@@ -43,7 +43,6 @@ use crate::diagnostics::quote_argument;
 use crate::owned_command::OwnedCommand;
 use crate::pubsub::ChannelKind;
 use crate::pubsub::PublishScope;
-use crate::replica_endpoint::EndpointRole;
 use crate::replication::read_clocks;
 
 impl ServerContext<'_> {
@@ -153,7 +152,7 @@ impl ServerContext<'_> {
             ClusterInfo => self.execute_cluster_info(),
             ClusterSlots | ClusterShards | ClusterNodes => self.write_topology_reply(command).await,
             ClusterMyId => self.execute_cluster_myid(self.session.client.endpoints.role),
-            ClusterMyShardId => self.execute_cluster_myid(EndpointRole::Primary),
+            ClusterMyShardId => self.execute_cluster_myshardid(),
             ClusterKeySlot => self.reply.write_count(hash_slot(operands[0]).into()),
             ClusterLinks => self.reply.write_array_header(0),
             ClusterReplicas | ClusterSlaves => self.execute_cluster_replicas(operands[0])?,

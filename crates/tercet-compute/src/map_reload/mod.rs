@@ -97,7 +97,7 @@ fn report_takeovers(node: &Node, previous: &Topology, push: &[u8]) {
     node.slots.subscriptions.deliver(STACK_EXCHANGE_CHANNEL, b"*");
     let clients = node.clients.collect_all();
     let replica_readers = clients.iter().filter(|client| {
-        client.endpoints.role == EndpointRole::Replica
+        client.endpoints.role != EndpointRole::Primary
             && client.find_last_command().is_some_and(|spec| spec.is_pure_read())
     });
     let readers =

@@ -22,6 +22,7 @@ use super::growth::GrowthTracker;
 use super::operations::OperationQueue;
 use super::recoveries::TakeoverRecorder;
 use super::routing::ServedEpochs;
+use crate::follower_ports::FollowerPorts;
 use crate::replication::{ClaimEvent, CommitError, Replicator, SlotLog, SlotStatus, read_time};
 use crate::residency::{KeyDemand, ResidencyManager};
 use crate::slot_store::SlotStore;
@@ -54,6 +55,7 @@ pub(super) struct Manager {
     residency: Arc<ResidencyManager>,
     served_epochs: Arc<ServedEpochs>,
     release_delays: Arc<ReleaseDelays>,
+    follower_ports: Arc<FollowerPorts>,
     slots: Arc<dyn SlotStore>,
     /// The log of each slot's last claim.
     logs: BTreeMap<Slot, Arc<SlotLog>>,
@@ -79,6 +81,7 @@ impl Manager {
             residency: shared.residency.clone(),
             served_epochs: shared.served_epochs.clone(),
             release_delays: shared.release_delays.clone(),
+            follower_ports: shared.follower_ports.clone(),
             slots,
             logs: BTreeMap::new(),
             operations: OperationQueue::new(),
@@ -163,6 +166,9 @@ impl Manager {
         for notice in self.growth.collect_notices(claimed_slots, &*self.slots, &topology) {
             self.replicator.send_notice(&notice);
         }
+        self.follower_ports.update_warmth(|primary| {
+            self.lifecycle.is_warm(&topology.list_primary_ranges(&[primary].into()))
+        });
     }
 
     fn handle_topology(&mut self, topology: &Topology) {

@@ -27,6 +27,7 @@ use self::report::Reporter;
 use self::routing::ServedEpochs;
 use crate::config::ComputeConfig;
 use crate::event_loops::EventLoops;
+use crate::follower_ports::FollowerPorts;
 use crate::replication::Replicator;
 use crate::residency::ResidencyManager;
 use crate::slot_store::SlotStore;
@@ -52,6 +53,7 @@ pub struct Ownership {
     pub(crate) served_epochs: Arc<ServedEpochs>,
     pub(crate) release_delays: Arc<ReleaseDelays>,
     pub(crate) recoveries: Arc<Recoveries>,
+    pub(crate) follower_ports: Arc<FollowerPorts>,
 }
 
 impl Ownership {
@@ -96,6 +98,7 @@ pub async fn start(
         served_epochs: Arc::default(),
         release_delays: Arc::default(),
         recoveries: Arc::default(),
+        follower_ports: Arc::new(FollowerPorts::new(node_id)),
     };
     let manager = Manager::new(&ownership, controller.clone(), slots.clone());
     let stalled_slots = manager.stalled_slots.subscribe();
@@ -107,6 +110,7 @@ pub async fn start(
         is_saturated,
         stalled_slots,
         release_delays: ownership.release_delays.clone(),
+        follower_ports: ownership.follower_ports.clone(),
         controller,
         slots,
         replicator: replicator.clone(),

@@ -1,6 +1,7 @@
 //! Accepts client connections and balances them over the event loops.
 
 mod connection;
+mod follower_listeners;
 mod reactor;
 mod stalled_connections;
 mod transport;
@@ -28,6 +29,7 @@ use tokio::sync::{mpsc, watch};
 use tokio_rustls::TlsAcceptor;
 
 use self::connection::Connection;
+use self::follower_listeners::open_follower_ports;
 use self::reactor::Reactor;
 use self::stalled_connections::close_stalled_connections;
 use self::transport::Transport;
@@ -157,10 +159,12 @@ impl ClientListener {
         }
         let reactors = spawn_reactors(worker.node, event_loops)
             .expect("the kernel creates an epoll instance for each event loop");
-        for (socket, role) in self.sockets {
+        let accept_on = move |socket, role| {
             let acceptor = Acceptor { role, tls: self.tls.clone(), worker, reactors };
             tokio::task::spawn_local(acceptor.run(socket, is_isolated.clone()));
-        }
+        };
+        self.sockets.into_iter().for_each(|(socket, role)| accept_on(socket, role));
+        tokio::task::spawn_local(open_follower_ports(worker.node, accept_on));
         close_stalled_connections(worker.node).await;
     }
 }

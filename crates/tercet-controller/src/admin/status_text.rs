@@ -80,6 +80,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
         }),
         Some(status.backup.map_or("No backup has been made.".to_owned(), describe_backup)),
         describe_certificates(status),
+        status.has_read_replicas.then(|| describe_read_replicas(status)),
         status.are_moves_frozen.then(|| super::FROZEN_NOTICE.to_owned()),
         format_list("Problems:", &status.problems),
         format_list("In progress:", &status.activities),
@@ -130,6 +131,18 @@ fn describe_backup(backup: tercet_cluster::status::BackupStatus) -> String {
     let age = format_age(backup.restorable_time_ms);
     let kind = if backup.is_continuous { "continuous" } else { "last" };
     format!("The {kind} backup has all writes until {age} ago.")
+}
+
+fn describe_read_replicas(status: &ClusterStatus) -> String {
+    let pairs = status.list_missing_read_replicas().into_iter();
+    let lines = Vec::from_iter(
+        pairs.map(|(node, primary)| format!("{} for {}", node.address, primary.address)),
+    );
+    format_list(
+        "Read replicas that are not listed, because they are loading, slow or down:",
+        &lines,
+    )
+    .unwrap_or_else(|| "All read replicas are listed.".to_owned())
 }
 
 fn describe_certificates(status: &ClusterStatus) -> Option<String> {

@@ -102,6 +102,7 @@ pub struct Lifecycle {
     placements: Arc<SlotMap>,
     /// Of the topology that has `placements`.
     reserved_epoch_count: u32,
+    /// The node follows these as their successor or read replica, unless it owns them.
     successor_ranges: Vec<SlotRange>,
     slots: SlotArray<SlotState>,
     changed_slots: Vec<Slot>,
@@ -140,6 +141,7 @@ impl Lifecycle {
         if topology.get_cluster_version() >= FOLLOW_LOG_VERSION {
             self.scheduler.enable_continuous_streams();
         }
+        self.scheduler.serves_reads = topology.has_read_replicas();
         self.reserved_epoch_count = topology.get_reserved_epoch_count();
         let old_placements = mem::replace(&mut self.placements, topology.slots.clone());
         for (range, placement) in topology.slots.find_changes(&old_placements) {
@@ -156,8 +158,7 @@ impl Lifecycle {
         });
         self.handoff_ranges = handoffs.map(|(range, _)| *range).collect();
 
-        let successors = topology.iter_successors().filter(|(_, node)| *node == self.node);
-        let ranges = Vec::from_iter(successors.map(|(range, _)| range));
+        let ranges = topology.list_followed_ranges(self.node);
         if ranges != self.successor_ranges {
             let old_ranges = mem::replace(&mut self.successor_ranges, ranges.clone());
             for (ranges, is_successor) in [(old_ranges, false), (ranges, true)] {
@@ -174,6 +175,9 @@ impl Lifecycle {
         let placements = topology.slots.ranges().iter().map(|(_, placement)| placement);
         let owned = placements.filter(|placement| placement.assigned_owner.node == self.node);
         nodes.extend(owned.filter_map(|placement| placement.get_learner()));
+        let followed =
+            self.successor_ranges.iter().flat_map(|&range| topology.slots.iter_range(range));
+        nodes.extend(followed.flat_map(|(_, placement)| placement.replicas));
         nodes
     }
 
@@ -276,6 +280,11 @@ impl Lifecycle {
 
     pub fn get_status(&self) -> LoadStatus {
         self.scheduler.get_status()
+    }
+
+    /// Whether the node holds the large keys and hot keys of `ranges`, as far as they will load.
+    pub fn is_warm(&self, ranges: &[SlotRange]) -> bool {
+        self.scheduler.is_warm(ranges)
     }
 
     /// The owned slots whose first loading has not finished.

@@ -75,6 +75,20 @@ impl LoadScheduler {
         self.hot_keys.warm_ups.count_awaited_keys(Priority::HandoffHotKeys, counts) == 0
     }
 
+    /// Whether reads of `ranges` would find their large keys and hot keys in memory.
+    pub fn is_warm(&self, ranges: &[SlotRange]) -> bool {
+        let mut counts = HotKeyCounts::default();
+        let has_large_keys = ranges.iter().flat_map(|range| range.iter()).all(|slot| {
+            self.entries.get(slot).is_some_and(|entry| {
+                let is_successor = entry.goal == Goal::Successor;
+                is_successor.then(|| counts.add_entry(entry));
+                !is_successor || entry.has_large_keys_loaded()
+            })
+        });
+        has_large_keys
+            && self.hot_keys.warm_ups.count_awaited_keys(Priority::SuccessorHotKeys, counts) == 0
+    }
+
     pub(super) fn compute_status(&self) -> LoadStatus {
         let mut status = LoadStatus {
             published_hot_key_count: self.hot_keys.published_count,

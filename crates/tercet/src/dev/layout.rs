@@ -125,6 +125,9 @@ impl Layout {
                     replica_address = format_address(port + replica_port_offset + index);
                     arguments.extend(["--replica-listen", &replica_address]);
                 }
+                if role == "controller" && config.read_replicas {
+                    arguments.push("--read-replicas");
+                }
                 if is_volatile && data_directory.is_some() {
                     arguments.push("--allow-volatile-data-dir");
                 }
@@ -215,6 +218,7 @@ mod tests {
     fn assigns_distinct_ports_within_1000_of_port() {
         for (compute_nodes, storage_nodes) in [(1, 3), (20, 4), (60, 30), (200, 150)] {
             let config = DevConfig {
+                read_replicas: false,
                 data_dir: "/data".into(),
                 port: 7000,
                 compute_nodes,

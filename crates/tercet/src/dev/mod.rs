@@ -39,6 +39,10 @@ pub struct DevConfig {
     /// Event loops in each compute node [default: half of the cores, divided among the nodes]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     threads: Option<u16>,
+
+    /// Keep each slot's hot keys in all three zones, and list those nodes as its replicas, on free ports
+    #[arg(long)]
+    read_replicas: bool,
 }
 
 #[tokio::main(flavor = "current_thread")]

@@ -33,6 +33,7 @@ mod pipeline_end;
 mod protocol;
 mod pubsub;
 mod random_pipelines;
+mod read_replica_listing;
 mod replica_endpoint;
 mod residency;
 mod retry_order;

@@ -1,0 +1,43 @@
+//! Opens the [follower ports](crate::follower_ports) that the topology calls for.
+
+use std::collections::BTreeSet;
+use std::net::TcpListener;
+
+use super::bind_socket;
+use crate::config::replace_port;
+use crate::node::Node;
+use crate::replica_endpoint::EndpointRole;
+
+/// Passes each new socket to `accept_on`.
+pub(super) async fn open_follower_ports(
+    node: &'static Node,
+    accept_on: impl Fn(TcpListener, EndpointRole),
+) {
+    let (own_id, mut reported_primaries) = (node.ownership.node_id, BTreeSet::new());
+    let open_port = || {
+        // Binding fails for the ports that are open already.
+        let mut numbers = node.config.follower_ports.clone().unwrap_or(0..=0);
+        let bind_port = |number| bind_socket(&replace_port(&node.config.node.listen, number)).ok();
+        let socket = numbers.find_map(bind_port)?;
+        let number = socket.local_addr().ok()?.port();
+        accept_on(socket, EndpointRole::Follower(number));
+        Some(number)
+    };
+    let mut topologies = node.controller.watch_topology();
+    topologies.mark_changed();
+    while topologies.changed().await.is_ok() {
+        let topology = topologies.borrow_and_update().clone();
+        let mut primaries = topology.list_followed_primaries(own_id);
+        // A library that prefers replicas would otherwise leave the owner's zone.
+        if topology.has_read_replicas() && node.config.replica_listen.is_none() {
+            primaries.insert(own_id);
+        }
+        let listed_replicas = topology.list_read_replicas(own_id);
+        let ports = &node.ownership.follower_ports;
+        let primaries = ports.assign_ports(primaries, &listed_replicas, open_port);
+        if !primaries.is_subset(&reported_primaries) {
+            tracing::warn!(?primaries, "no port of --follower-ports is free for a read replica");
+        }
+        reported_primaries = primaries;
+    }
+}

@@ -1,0 +1,67 @@
+//! How clients learn of read replicas.
+
+use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, Value, wait_until};
+
+use crate::support::Client;
+
+#[test]
+fn each_follower_port_identifies_its_primary_and_its_zone() {
+    // Zone a has two nodes, so the others follow three primaries each.
+    let cluster = Cluster::builder().compute_nodes(4).read_replicas().start();
+    cluster.wait_for_read_replicas();
+    let mut addresses = Vec::new();
+    for primary_address in cluster.get_addresses(Role::Compute) {
+        let mut primary = Client::connect(&primary_address);
+        let primary_id = primary.call_for_text("CLUSTER MYID");
+        let reply = primary.call(&format!("CLUSTER REPLICAS {primary_id}"));
+        let mut zones = Vec::new();
+        for line in reply.as_array().unwrap() {
+            let line = str::from_utf8(line.as_bytes().unwrap()).unwrap();
+            let (id, address) = line.split_once('@').unwrap().0.split_once(' ').unwrap();
+            let mut replica = Client::connect(address);
+            assert_eq!(replica.call_for_text("CLUSTER MYID"), id);
+            assert_eq!(replica.call_for_text("CLUSTER MYSHARDID"), primary_id);
+            let nodes = replica.call_for_text("CLUSTER NODES");
+            assert_eq!(nodes.matches("myself").count(), 1);
+            assert!(nodes.contains(&line.replace(" slave ", " myself,slave ")), "{nodes}");
+            let port = primary_address.rsplit_once(':').unwrap().1;
+            replica.assert_replies("ROLE", &format!("['slave', '127.0.0.1', {port}, ..."));
+            let info = replica.call_for_text("INFO");
+            assert!(info.contains(&format!("master_port:{port}\r\n")), "{info}");
+            let hello = replica.call("HELLO 3");
+            let zone = hello.get_field("availability_zone").and_then(Value::as_bytes).unwrap();
+            let zone = str::from_utf8(zone).unwrap().to_owned();
+            assert!(info.contains(&format!("availability_zone:{zone}\r\n")), "{info}");
+            zones.push(zone);
+            assert!(!addresses.contains(&address.to_owned()), "{address} has two primaries");
+            addresses.push(address.to_owned());
+        }
+        zones.sort();
+        assert_eq!(zones, ["a", "b", "c"]);
+    }
+    assert!(cluster.run_command(&["status"]).contains("All read replicas are listed."));
+}
+
+#[test]
+fn silent_follower_is_unlisted_with_its_takeover_and_listed_again_in_its_port_range() {
+    let mut cluster = Cluster::builder().read_replicas().start();
+    cluster.wait_for_read_replicas();
+    let (owner, follower) = (cluster.find_owner("a"), cluster.find_owner("b"));
+    let follower_zone = cluster.node(follower).zone.clone();
+    let mut client = Connection::open(&cluster.node(owner).address).unwrap();
+    let find_follower = |client: &mut Connection| {
+        client.list_replicas("a").into_iter().find(|replica| replica.zone == follower_zone)
+    };
+    let original_map = client.read_slot_map().unwrap();
+    cluster.pause(follower);
+    wait_until("the takeover", DEFAULT_TIMEOUT, || client.read_slot_map().unwrap() != original_map);
+    assert_eq!(find_follower(&mut client), None);
+
+    cluster.kill(follower);
+    let ports = [(); 2].map(|()| cluster.allocate_port());
+    cluster.node_mut(follower).set_flag("--follower-ports", format!("{}-{}", ports[0], ports[1]));
+    cluster.restart(follower);
+    cluster.wait_for_read_replicas();
+    let address = find_follower(&mut client).unwrap().address;
+    assert!(ports.iter().any(|port| address.ends_with(&format!(":{port}"))), "{address}");
+}
