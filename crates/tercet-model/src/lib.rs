@@ -2,7 +2,8 @@
 //!
 //! [`LogModel`] covers fencing, tail recovery, disk rollback and replica change. [`LeaseModel`]
 //! covers read leases. [`ConfirmationModel`] and [`HoldModel`] cover reads and writes after a clock
-//! has stopped. They check the rules, not the code, and share no code with the product.
+//! has stopped, and [`ReadIndexModel`] reads at a follower. They check the rules, not the code, and
+//! share no code with the product.
 //!
 //! A request and its durable effect on a replica are one step, which can happen at any time after
 //! the sender is able to send it, any number of times, or never. That stands for delay,
@@ -15,6 +16,7 @@ mod controller;
 mod hold;
 mod lease;
 mod log;
+mod read_index;
 #[cfg(test)]
 mod tests;
 
@@ -22,6 +24,7 @@ pub use confirmation::ConfirmationModel;
 pub use hold::HoldModel;
 pub use lease::LeaseModel;
 pub use log::LogModel;
+pub use read_index::ReadIndexModel;
 
 /// Epochs count from 0, and each has its own owner.
 type Epoch = u8;
@@ -115,6 +118,20 @@ pub enum Guard {
     EchoLaterGrant,
     /// An owner reports a jump of the replica's clock before that echo.
     ReportClockJump,
+    /// A follower's read uses only a probe that was sent after its arrival (I13).
+    ProbeAfterArrival,
+    /// An owner answers a probe only after a confirmation, like a read.
+    ConfirmProbes,
+    /// A claimant answers no probe until the earlier leases have ended.
+    ProbeServingOwner,
+    /// The read index is what the owner knows to be committed, not what two replicas hold.
+    ReportCommitPosition,
+    /// The follower's table has reached the read index.
+    ReachReadIndex,
+    /// It has not passed it, even with committed records.
+    StopAtReadIndex,
+    /// A replica supplies records up to a read index only if it holds the index's record.
+    PullFromIndexEpoch,
 }
 
 /// The size of a model, and the rule that it lacks.

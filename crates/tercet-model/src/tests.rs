@@ -5,7 +5,7 @@ use std::hash::Hash;
 
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
-use crate::{ConfirmationModel, Guard, HoldModel, LeaseModel, LogModel, Parameters};
+use crate::{ConfirmationModel, Guard, HoldModel, LeaseModel, LogModel, Parameters, ReadIndexModel};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Fault {
@@ -98,6 +98,23 @@ fn stopped_clocks_need_each_guard() {
     }
     for guard in [Guard::HoldSilentOwner, Guard::EchoLaterGrant, Guard::ReportClockJump] {
         check_hold(Some(guard));
+    }
+}
+
+#[test]
+fn follower_reads_are_safe_and_need_each_guard() {
+    let guards = [
+        Guard::ProbeAfterArrival,
+        Guard::ConfirmProbes,
+        Guard::ProbeServingOwner,
+        Guard::ReportCommitPosition,
+        Guard::ReachReadIndex,
+        Guard::StopAtReadIndex,
+        Guard::PullFromIndexEpoch,
+    ];
+    for removed_guard in [None].into_iter().chain(guards.map(Some)) {
+        let parameters = Parameters { removed_guard, ..Parameters::default() };
+        check_model(ReadIndexModel { removed_guard }, parameters);
     }
 }
 
