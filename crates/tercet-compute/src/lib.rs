@@ -43,6 +43,7 @@ mod node;
 mod owned_command;
 pub mod ownership;
 mod pubsub;
+mod read_indexes;
 mod replica_endpoint;
 pub mod replication;
 pub mod residency;
@@ -69,7 +70,7 @@ use std::sync::Arc;
 use prometheus_client::registry::Registry;
 use tercet_controller_client::ControllerClient;
 use tercet_net::threads::spawn_runtime;
-use tercet_net::{Listener, Network, monitoring};
+use tercet_net::{Listener, Network, Service, monitoring};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -106,12 +107,13 @@ async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
     // Binding first keeps a duplicate process from displacing the one that has the address.
     let client_listener = ClientListener::bind(&config)?;
     let maintenance_thread = spawn_runtime("maintenance".to_owned())?;
-    let (bus_listener, bus_address) = bind_bus(&config, &network, &maintenance_thread).await?;
+    let (mut bus_listener, bus_address) = bind_bus(&config, &network, &maintenance_thread).await?;
 
     let controller =
         ControllerClient::spawn(network.clone(), config.node.network.controllers.clone());
     let slots = Arc::new(Slots::start()?);
     let event_loops = Arc::new(EventLoops::start(config.thread_count())?);
+    bus_listener.set_runtime(Service::ReadIndex, event_loops.get_link_runtime().clone());
     let mut registry = Registry::with_prefix("tercet_compute");
     let dependencies = Dependencies {
         network: network.clone(),
@@ -126,6 +128,7 @@ async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
     let ownership = ownership::start(&config, dependencies, &mut registry).await?;
 
     let node = Node::create(config, network, controller, ownership, slots, stored_history)?;
+    node.spawn_index_client()?;
     tokio::spawn(drain_on_signal(signal(SignalKind::terminate())?, node));
     metrics::register_collector(node, &mut registry);
     let (isolation_sender, is_isolated) = watch::channel(false);

@@ -71,6 +71,12 @@ pub(crate) struct Metadata {
 }
 
 impl Metadata {
+    /// Equal on two nodes that have the same settings, users and functions.
+    pub fn hash_revisions(&self) -> u64 {
+        let revisions = self.revisions.iter().map(|revision| revision.unwrap_or(0));
+        revisions.fold(0, |hash: u64, revision| hash.rotate_left(21) ^ revision)
+    }
+
     pub fn get_revision(&self, key: MetadataKey) -> Option<u64> {
         self.revisions[key as usize]
     }

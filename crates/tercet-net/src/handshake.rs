@@ -53,6 +53,8 @@ pub enum Service {
     DigestRelay,
     /// See [`crate::disk_trust`]. A release below cluster version 6 closes the connection.
     DiskTrust,
+    /// A follower asks an owner for read indexes. Since cluster version 6.
+    ReadIndex,
 }
 
 /// The caller's description of itself. It is not authenticated. An admin command has an empty

@@ -1,12 +1,14 @@
 //! A table that follows the committed log of a slot that another node owns.
 //!
 //! A snapshot from storage is installed exactly when the table has applied the log up to the
-//! snapshot's LSN. Until then its keys are unknown, and their updates are skipped. While a snapshot
-//! is being read, the table stops at a barrier that the snapshot cannot precede.
+//! snapshot's LSN. Until then its keys are unknown, and their updates are skipped. A read sets a
+//! barrier that its snapshot cannot precede. The table stops there for a scan of the whole slot. For single keys
+//! it goes on, so that replica reads do, and retains the later records to replay them on those keys.
 //!
 //! Receiving records never waits for a backlog to be applied: a follower that stops reading during a burst of
 //! writes finds its records folded, and must load everything again.
 
+mod replay;
 mod serving;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -22,6 +24,7 @@ use tercet_log::{LogPosition, Lsn, Record, RecordKind};
 
 use self::serving::FetchedPrefixes;
 pub use self::serving::{FollowedTables, FollowerFetch, LockError, TableGuard};
+use crate::ProbedIndex;
 use crate::memory::Reservation;
 
 /// A table can apply this many bytes of records while clients wait.
@@ -30,7 +33,14 @@ const MAX_BACKLOG_BYTES: u64 = 4 << 20;
 /// The stream that receives a table's records applies up to this many bytes of them itself.
 const MAX_INLINE_BYTES: u64 = 64 << 10;
 
-/// Keeps the table from advancing past `min_lsn`, until it is dropped.
+/// What is read after a barrier is set.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ReadScope {
+    Keys,
+    Slot,
+}
+
+/// Lets the table install a snapshot from `min_lsn` on, until it is dropped.
 pub(crate) struct Barrier {
     pub min_lsn: Lsn,
     _token: Arc<()>,
@@ -60,13 +70,25 @@ struct Inbox {
     position: LogPosition,
     /// The records that are not applied yet, without a gap.
     records: VecDeque<Record>,
-    barriers: Vec<(Lsn, Weak<()>)>,
+    barriers: Vec<(Lsn, ReadScope, Weak<()>)>,
+}
+
+impl Inbox {
+    fn find_first_barrier(&self, scope: ReadScope) -> Lsn {
+        let barriers = self.barriers.iter().filter(|barrier| barrier.1 == scope);
+        barriers.map(|barrier| barrier.0).min().unwrap_or(Lsn::MAX)
+    }
 }
 
 struct State {
     table: SlotTable,
     /// The last record applied.
     position: LogPosition,
+    /// The last records applied, back to the first barrier.
+    retained_records: VecDeque<Record>,
+    retained_bytes: usize,
+    /// The last one that the table has reached.
+    read_index: Option<ProbedIndex>,
     snapshots: Vec<Snapshot>,
     /// The greatest `max_lsn` of the installed snapshots.
     exact_lsn: Lsn,
@@ -101,6 +123,9 @@ impl Follower {
         let state = State {
             table,
             position,
+            retained_records: VecDeque::new(),
+            retained_bytes: 0,
+            read_index: None,
             snapshots: Vec::new(),
             exact_lsn: 0,
             is_sparse,
@@ -160,16 +185,17 @@ impl Follower {
     /// Sets a barrier for a read, and lets `inspect` say what the table lacks.
     pub(crate) fn begin_read<R>(
         &self,
+        scope: ReadScope,
         inspect: impl FnOnce(&SlotTable) -> R,
     ) -> Option<(Barrier, R)> {
         let result = self.inspect_table(inspect)?;
-        Some((self.add_barrier(), result))
+        Some((self.add_barrier(scope), result))
     }
 
-    fn add_barrier(&self) -> Barrier {
+    fn add_barrier(&self, scope: ReadScope) -> Barrier {
         let mut inbox = self.inbox.lock();
         let (min_lsn, token) = (inbox.position.lsn, Arc::new(()));
-        inbox.barriers.push((min_lsn, Arc::downgrade(&token)));
+        inbox.barriers.push((min_lsn, scope, Arc::downgrade(&token)));
         Barrier { min_lsn, _token: token }
     }
 
@@ -204,16 +230,14 @@ impl Follower {
     /// Like [`Self::apply_records`], but does nothing if that could take long.
     pub(crate) fn try_apply_records(&self) -> Result<(), Diverged> {
         match self.state.try_lock().filter(|_| self.record_memory.get_bytes() <= MAX_INLINE_BYTES) {
-            Some(guard) => self.update_locked_state(guard, |_| {}),
+            Some(guard) => self.update_locked_state(guard, |_| Ok(())),
             None => Ok(()),
         }
     }
 
     /// The caller holds the barrier that it set before the read.
     pub(crate) fn add_snapshot(&self, snapshot: Snapshot) -> Result<(), Diverged> {
-        self.update_state(|state| {
-            state.snapshots.extend((snapshot.min_lsn >= state.position.lsn).then_some(snapshot));
-        })
+        self.update_locked_state(self.state.lock(), |state| state.add_snapshot(snapshot))
     }
 
     /// Forgets the keys of a sparse table that are not large, were not fetched lately, and have none of
@@ -276,39 +300,62 @@ impl Follower {
         if is_adopted && is_exact { Ok(Some(state.table)) } else { Err(Diverged) }
     }
 
-    fn take_records(&self) -> Vec<Record> {
+    /// Returns the records to apply, and the LSN after which records are retained.
+    fn take_records(&self, max_lsn: Lsn) -> (Vec<Record>, Lsn) {
         let inbox = &mut *self.inbox.lock();
-        inbox.barriers.retain(|(_, token)| token.strong_count() > 0);
-        let max_lsn = inbox.barriers.iter().map(|barrier| barrier.0).min().unwrap_or(Lsn::MAX);
+        inbox.barriers.retain(|(.., token)| token.strong_count() > 0);
+        let max_lsn = max_lsn.min(inbox.find_first_barrier(ReadScope::Slot));
         let count = inbox.records.partition_point(|record| record.header().lsn <= max_lsn);
         let records = Vec::from_iter(inbox.records.drain(..count));
         let size_bytes: usize = records.iter().map(|record| record.as_bytes().len()).sum();
         self.record_memory.resize(self.record_memory.get_bytes().saturating_sub(size_bytes as u64));
-        records
+        (records, inbox.find_first_barrier(ReadScope::Keys))
     }
 
     fn update_state(&self, update: impl FnOnce(&mut State)) -> Result<(), Diverged> {
-        self.update_locked_state(self.state.lock(), update)
+        self.update_locked_state(self.state.lock(), |state| {
+            update(state);
+            Ok(())
+        })
     }
 
     fn update_locked_state(
         &self,
         mut guard: MutexGuard<'_, Option<State>>,
-        update: impl FnOnce(&mut State),
+        update: impl FnOnce(&mut State) -> Result<(), Diverged>,
     ) -> Result<(), Diverged> {
         let state = guard.as_mut().ok_or(Diverged)?;
-        update(state);
-        state.install_due_snapshots();
-        let result = self.take_records().into_iter().try_for_each(|record| {
-            state.apply_record(&record).map(|()| state.install_due_snapshots())
-        });
+        let result = update(state).and_then(|()| self.advance_state(state, Lsn::MAX));
         let _garbage = state.table.take_garbage();
-        let snapshot_bytes: u64 = state.snapshots.iter().map(|next| next.size_bytes).sum();
-        self.table_memory.resize(state.table.memory_bytes() as u64 + snapshot_bytes);
         let _diverged_state = guard.take_if(|_| result.is_err());
         // Reads wait for the lock, so nothing large is freed under it.
         drop(guard);
         result
+    }
+
+    /// Applies the received records up to `max_lsn`. After an error `state` must be dropped.
+    fn advance_state(&self, state: &mut State, max_lsn: Lsn) -> Result<(), Diverged> {
+        state.install_due_snapshots();
+        let (records, barrier_lsn) = self.take_records(max_lsn);
+        let is_released = |record: &mut Record| record.header().lsn <= barrier_lsn;
+        while let Some(record) = state.retained_records.pop_front_if(is_released) {
+            state.retained_bytes -= record.as_bytes().len();
+        }
+        for record in records {
+            state.apply_record(&record)?;
+            state.install_due_snapshots();
+            if record.header().lsn > barrier_lsn {
+                state.retained_bytes += record.as_bytes().len();
+                state.retained_records.push_back(record);
+            }
+        }
+        if state.retained_records.is_empty() {
+            state.retained_records = VecDeque::new();
+        }
+        let snapshot_bytes: u64 = state.snapshots.iter().map(|next| next.size_bytes).sum();
+        let table_bytes = state.table.memory_bytes() + state.retained_bytes;
+        self.table_memory.resize(table_bytes as u64 + snapshot_bytes);
+        Ok(())
     }
 }
 
@@ -449,8 +496,9 @@ mod tests {
             let (follower, mut reads) = (create_follower(), Vec::new());
             while follower.get_received_lsn() < LAST_LSN || !reads.is_empty() {
                 let index = random.random_range(0..KEYS.len());
+                let scope = if seed % 2 == 0 { ReadScope::Keys } else { ReadScope::Slot };
                 match random.random_range(0..8) {
-                    0 => reads.push((index, follower.begin_read(|_| ()).unwrap().0)),
+                    0 => reads.push((index, follower.begin_read(scope, |_| ()).unwrap().0)),
                     1 | 2 if !reads.is_empty() => {
                         let (index, barrier) = reads.remove(random.random_range(0..reads.len()));
                         let lsn = random.random_range(barrier.min_lsn..=LAST_LSN);

@@ -21,6 +21,7 @@ mod lifecycle;
 mod load;
 mod memory;
 mod pacer;
+mod read_index;
 mod scheduler;
 mod slot_array;
 
@@ -30,4 +31,7 @@ pub use lifecycle::{Actions, Lifecycle, TableOperation};
 pub use load::{Host, ItemStream, Load, Outcome, StreamRequest, acquire_ticket, read_whole_key};
 pub use memory::MemoryStatus;
 pub use pacer::{LatencySample, Pacer, Priority};
+pub use read_index::{
+    IndexClient, IndexOutput, IndexUnavailable, Peer, ProbedIndex, Progress, SlotRoutes,
+};
 pub use scheduler::{LoadStatus, SchedulerConfig};

@@ -1,6 +1,8 @@
 //! The state that all connections of a compute node share.
 
 mod function_barrier;
+mod index_client;
+mod index_server;
 mod keyspace_check;
 mod metadata_confirmation;
 mod metadata_updates;
@@ -36,6 +38,7 @@ use crate::keyspace_calls::KeyspaceCalls;
 use crate::metadata::MetadataCache;
 use crate::ownership::Ownership;
 use crate::pubsub::{Bus, Outbox};
+use crate::read_indexes::ReadIndexes;
 use crate::replication::read_time;
 use crate::running_scripts::RunningScripts;
 use crate::scan_durations::ScanDurations;
@@ -67,6 +70,7 @@ pub(crate) struct Node {
     pub ownership: Arc<Ownership>,
     pub slots: Arc<Slots>,
     pub slot_history: SlotHistory,
+    pub read_indexes: CachePadded<ReadIndexes>,
     pub scan_durations: ScanDurations,
     pub key_counts: KeyCounts,
     pub keyspace_calls: KeyspaceCalls,
@@ -121,6 +125,7 @@ impl Node {
                 ownership.node_id,
             ),
             client_memory: ClientMemory::new(&config),
+            read_indexes: Default::default(),
             scan_durations: ScanDurations::default(),
             key_counts: KeyCounts::default(),
             keyspace_calls: KeyspaceCalls::default(),

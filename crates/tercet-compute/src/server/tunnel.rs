@@ -43,6 +43,10 @@ pub(crate) async fn accept_peers(
             Service::KeyspaceCheck => _ = tokio::spawn(node.serve_keyspace_check(connection)),
             Service::TopologyQuery => _ = tokio::spawn(serve_topology_query(node, connection)),
             Service::Script => _ = tokio::spawn(receive_script(&node.scripts.cache, connection)),
+            // The grants that confirm its probes arrive on that thread.
+            Service::ReadIndex => {
+                event_loops.get_link_runtime().spawn(node.serve_read_indexes(connection));
+            }
             Service::Forward => {
                 event_loop.spawn(async move {
                     spawn_local(serve_tunnel(Worker::get_current(node, index), connection));

@@ -73,7 +73,7 @@ impl ChunkIndex {
 }
 
 #[inline]
-fn read_record_length(records: &[u8]) -> usize {
+pub(super) fn read_record_length(records: &[u8]) -> usize {
     const PAYLOAD_LENGTH_OFFSET: usize = 4;
     Record::HEADER_LENGTH + read_u32(records, PAYLOAD_LENGTH_OFFSET) as usize
 }

@@ -10,7 +10,7 @@ mod sort;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use chunk::Chunk;
+use chunk::{Chunk, read_record_length};
 pub use chunk::split_records;
 pub use sort::SortedEffects;
 use tercet_log::Lsn;
@@ -28,6 +28,8 @@ pub struct Memtable {
     sealed: Vec<Arc<Chunk>>,
     open: Vec<u8>,
     max_open_bytes: usize,
+    /// The offset in `open` after the record with this LSN, where the last copy started.
+    cursor: Option<(Lsn, usize)>,
     /// The LSN before the first record.
     base_lsn: Lsn,
     last_lsn: Lsn,
@@ -39,6 +41,7 @@ impl Memtable {
             sealed: Vec::new(),
             open: Vec::new(),
             max_open_bytes: MIN_CHUNK_BYTES,
+            cursor: None,
             base_lsn,
             last_lsn: base_lsn,
         }
@@ -80,6 +83,7 @@ impl Memtable {
 
     /// Makes all records immutable, so that a snapshot copies none.
     pub fn seal(&mut self) {
+        self.cursor = None;
         if !self.open.is_empty() {
             let records = std::mem::take(&mut self.open);
             self.sealed.push(Arc::new(Chunk::new(
@@ -123,6 +127,38 @@ impl Memtable {
     pub fn queue_open_chunk(&self, queue: &mut PrefetchQueue) {
         if (1..=MAX_SEARCHED_BYTES).contains(&self.open.len()) {
             queue.push_value(&self.open[..]);
+        }
+    }
+
+    /// Appends the records after `base_lsn` up to `last_lsn` to `output`, if all are here and have at
+    /// most `max_bytes`. Unlike a snapshot it seals nothing, so it can be called for each new record.
+    pub fn copy_records(
+        &mut self,
+        (base_lsn, last_lsn): (Lsn, Lsn),
+        max_bytes: usize,
+        output: &mut Vec<u8>,
+    ) {
+        if base_lsn < self.base_lsn || last_lsn > self.last_lsn || base_lsn >= last_lsn {
+            return;
+        }
+        let open_start = (self.get_open_base_lsn(), 0);
+        let advance_to = |(first_lsn, offset): (Lsn, usize), lsn: Lsn| {
+            let skip_record = |offset, _| offset + read_record_length(&self.open[offset..]);
+            (lsn.max(first_lsn), (first_lsn..lsn).fold(offset, skip_record))
+        };
+        let cursor = self.cursor.filter(|cursor| cursor.0 <= base_lsn);
+        let start = advance_to(cursor.unwrap_or(open_start), base_lsn);
+        let open_records = &self.open[start.1..advance_to(start, last_lsn).1];
+        self.cursor = Some(start);
+        let first_index = self.sealed.partition_point(|chunk| chunk.last_lsn <= base_lsn);
+        let chunks = self.sealed[first_index..].iter();
+        let slices = chunks.map(|chunk| chunk.get_records(base_lsn, last_lsn));
+        let start_length = output.len();
+        for records in slices.chain([open_records]) {
+            if output.len() - start_length + records.len() > max_bytes {
+                return output.truncate(start_length);
+            }
+            output.extend_from_slice(records);
         }
     }
 

@@ -120,6 +120,19 @@ impl<F: FileSystem> Engine<F> {
         output.emit_items();
     }
 
+    /// Appends the slot's records from `first_lsn` to `last_lsn` to `output`, unless some are not in
+    /// memory or they exceed `max_bytes`.
+    pub fn copy_recent_records(
+        &self,
+        slot: Slot,
+        (first_lsn, last_lsn): (Lsn, Lsn),
+        max_bytes: usize,
+        output: &mut Vec<u8>,
+    ) {
+        let range = (first_lsn.saturating_sub(1), last_lsn);
+        self.shared.slots.lock(slot).memtable.copy_records(range, max_bytes, output);
+    }
+
     /// Completes the slot's read, or else returns the range that must first be read from the WAL.
     fn read_memtable(
         &self,

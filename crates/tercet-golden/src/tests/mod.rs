@@ -36,6 +36,8 @@ fn golden_log_messages() {
         .add_message::<log::LeaseGrant>("lease grant")
         .add_message::<log::ReadRequest>("read request")
         .add_message::<log::ReadResponse>("read response")
+        .add_message::<log::IndexProbe>("index probe")
+        .add_message::<log::IndexAnswer>("index answer")
         .check_file("log-messages");
 }
 

@@ -8,6 +8,7 @@ mod lease;
 mod packed;
 mod probe;
 mod read;
+mod read_index;
 
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ pub use self::lease::*;
 pub use self::packed::*;
 pub use self::probe::*;
 pub use self::read::*;
+pub use self::read_index::*;
 use crate::{
     DiskMark, Epoch, EpochHistory, Incarnation, Lsn, NodeId, QUORUM_SIZE, REPLICA_COUNT,
     RecordBatch, Slot, SlotRange,

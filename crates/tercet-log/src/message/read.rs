@@ -90,6 +90,10 @@ pub enum ReadOperation {
     /// `LogEnd` once it has caught up, and may get more. `Failed` ends a slot, and the last one the request.
     /// Records are gathered for `interval_ms`, which saves wake-ups. Needs `FOLLOW_LOG_VERSION`.
     FollowLog { starts: Vec<(Slot, Lsn)>, interval_ms: u8 },
+    /// Each slot's records from the given LSN up to `min_lsn`, which its owner has committed. One
+    /// response has `Records` in the order of the slots, and omits those that memory cannot supply.
+    /// These requests are answered in order. Since cluster version 6.
+    ReadRecentLog { starts: Vec<(ReadTarget, Lsn)> },
 }
 
 /// The keys of a slot that its owner has used recently. It is a hint, and says nothing about

@@ -2,6 +2,7 @@
 //!
 //! They wait only briefly for its lock, and neither apply a record nor free a key (I12).
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
@@ -9,10 +10,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, MappedRwLockReadGuard, MutexGuard, RwLock, RwLockReadGuard};
-use tercet_data::{LoadedKey, SlotTable, get_hash_prefix};
-use tercet_log::{LogPosition, Lsn, SLOT_COUNT, Slot};
+use tercet_data::{Garbage, LoadedKey, SlotTable, get_hash_prefix};
+use tercet_log::{LogPosition, Lsn, Record, SLOT_COUNT, Slot, Time};
 
-use super::{Barrier, Contents, Follower, Snapshot, State};
+use super::{Barrier, Contents, Follower, MAX_BACKLOG_BYTES, ReadScope, Snapshot, State};
+use crate::{ProbedIndex, Progress};
 
 /// Longer than a read or a batch of records holds the lock.
 const LOCK_TIMEOUT: Duration = Duration::from_micros(200);
@@ -89,6 +91,16 @@ impl TableGuard<'_> {
         self.0.position
     }
 
+    /// The time for expiry with which the table may answer a read that arrived before `arrival` (I13).
+    /// A table past its index may show a write that the owner still hides.
+    #[inline]
+    pub fn get_read_time_ms(&self, arrival: Time) -> Option<u64> {
+        let ProbedIndex { probe_time, index, .. } = self.0.read_index?;
+        let is_at_index = self.0.position == index.position;
+        let is_exact = self.0.position.lsn >= self.0.exact_lsn;
+        (arrival < probe_time && is_at_index && is_exact).then_some(index.time_ms)
+    }
+
     #[inline]
     pub fn get_table(&mut self) -> &mut SlotTable {
         &mut self.0.table
@@ -103,7 +115,7 @@ pub struct FollowerFetch {
 
 impl FollowerFetch {
     pub fn begin(follower: Arc<Follower>) -> Self {
-        Self { barrier: follower.add_barrier(), follower }
+        Self { barrier: follower.add_barrier(ReadScope::Keys), follower }
     }
 
     pub fn get_min_lsn(&self) -> Lsn {
@@ -143,6 +155,43 @@ impl Follower {
     pub fn try_lock_table(&self) -> Result<TableGuard<'_>, LockError> {
         let guard = self.state.try_lock_for(LOCK_TIMEOUT).ok_or(LockError::Busy)?;
         MutexGuard::try_map(guard, Option::as_mut).map(TableGuard).or(Err(LockError::Dropped))
+    }
+
+    /// Takes committed `records`, and advances the table to exactly `index` if it can.
+    pub fn advance_to(
+        &self,
+        index: ProbedIndex,
+        records: Vec<Record>,
+        drop_garbage: impl FnOnce(Garbage),
+    ) -> Progress {
+        let position = index.index.position;
+        if self.add_records(records).is_err() {
+            return Progress::Unusable;
+        }
+        let next_lsn = self.get_received_lsn() + 1;
+        if next_lsn <= position.lsn {
+            return Progress::Lacks { next_lsn };
+        }
+        let guard = self.state.try_lock_for(LOCK_TIMEOUT);
+        let Some(mut guard) = guard.filter(|_| self.record_memory.get_bytes() <= MAX_BACKLOG_BYTES)
+        else {
+            return Progress::Busy;
+        };
+        let Some(state) = &mut *guard else { return Progress::Unusable };
+        if self.advance_state(state, position.lsn).is_err() {
+            *guard = None;
+            return Progress::Unusable;
+        }
+        state.table.take_garbage().map(drop_garbage);
+        match state.position.lsn.cmp(&position.lsn) {
+            Ordering::Less => Progress::Busy,
+            Ordering::Equal if state.position != position => Progress::Unusable,
+            Ordering::Equal if state.exact_lsn <= position.lsn => {
+                state.read_index = Some(index);
+                Progress::Reached
+            }
+            _ => Progress::Passed,
+        }
     }
 
     /// Whether [`Self::drop_cold_keys`] may have keys to drop although the list has not changed.

@@ -9,7 +9,7 @@ use tercet_log::{HashRange, REPLICA_COUNT};
 
 use super::scan::ScanGuard;
 use super::{Destination, Host, ItemStream, Report, Run, Work, make_item_error};
-use crate::follower::{Contents, Snapshot};
+use crate::follower::{Contents, ReadScope, Snapshot};
 
 /// Bounds the time under a slot's lock.
 const PREFIXES_PER_CHECK: usize = 512;
@@ -107,7 +107,7 @@ impl<'a, H: Host> Run<'a, H> {
     ) -> Option<PrefixRead<'a>> {
         let inspect = |table: &SlotTable| table.is_prefix_missing(prefix).then(|| table.hasher());
         let (hasher, guard, target) =
-            destination.begin_scan(self.host, get_hash_range(prefix), inspect).await?;
+            destination.begin_scan(self.host, (get_hash_range(prefix), ReadScope::Keys), inspect).await?;
         Some(PrefixRead { destination, prefix, target, hasher, guard })
     }
 

@@ -14,7 +14,7 @@ use tercet_log::{HashRange, Lsn, Slot};
 use super::{Destination, Host, ItemStream, Load, Report, Run, Work};
 use super::{acquire_ticket, make_item_error};
 use crate::Priority;
-use crate::follower::{Barrier, Contents, Snapshot};
+use crate::follower::{Barrier, Contents, ReadScope, Snapshot};
 use crate::memory::Reservation;
 
 /// A range is at least this many times the size from which a key is large.
@@ -187,7 +187,7 @@ impl<H: Host> Run<'_, H> {
             return destination.with_owned_table(self.host, acquire).await?.map(Guard::Owned);
         };
         follower.add_large_key(&key.key);
-        let (barrier, residency) = follower.begin_read(|table| table.get_residency(&key.key))?;
+        let (barrier, residency) = follower.begin_read(ReadScope::Keys, |table| table.get_residency(&key.key))?;
         (residency != Residency::Resident).then_some(Guard::Followed(barrier))
     }
 

@@ -9,7 +9,7 @@ use tercet_log::HashRange;
 use tercet_log::message::{ReadItem, ReadOperation, ReadTarget};
 
 use super::{Destination, Host, ItemStream, Report, Run, Work, make_item_error};
-use crate::follower::{Barrier, Contents, Snapshot};
+use crate::follower::{Barrier, Contents, ReadScope, Snapshot};
 
 /// What makes a scan's result current when it is installed.
 pub(super) enum ScanGuard {
@@ -37,13 +37,13 @@ impl Destination {
     pub(super) async fn begin_scan<R: Send>(
         &self,
         host: &impl Host,
-        hash_range: HashRange,
+        (hash_range, scope): (HashRange, ReadScope),
         inspect: impl FnOnce(&SlotTable) -> Option<R> + Send,
     ) -> Option<(R, ScanGuard, ReadTarget)> {
         let (result, guard) = match &self.follower {
             _ if self.is_cancelled() => return None,
             Some(follower) => {
-                let (barrier, result) = follower.begin_read(inspect)?;
+                let (barrier, result) = follower.begin_read(scope, inspect)?;
                 (result?, ScanGuard::Followed(barrier))
             }
             None => {
@@ -83,7 +83,7 @@ impl<H: Host> Run<'_, H> {
     ) -> Option<SlotScan> {
         let inspect = |table: &SlotTable| inspect_table(table, hash_range);
         let ((hasher, first_hash), guard, target) =
-            destination.begin_scan(self.host, hash_range, inspect).await?;
+            destination.begin_scan(self.host, (hash_range, ReadScope::Slot), inspect).await?;
         Some(SlotScan { destination: destination.clone(), target, guard, hasher, first_hash })
     }
 

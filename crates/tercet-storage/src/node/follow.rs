@@ -1,14 +1,18 @@
-//! `FollowLog`.
+//! `FollowLog` and `ReadRecentLog`.
 
 use std::ops::ControlFlow;
 
 use tercet_engine::fs::FileSystem;
 use tercet_engine::{LogFollower, Pacer};
-use tercet_log::message::ReadResponse;
-use tercet_log::{Lsn, Slot};
+use tercet_log::message::{ReadItem, ReadResponse, ReadTarget};
+use tercet_log::{Lsn, RecordBatch, Slot};
 
 use super::StorageNode;
 use super::response_writer::ResponseWriter;
+
+/// For one slot of a `ReadRecentLog`. Other slots' reads wait while a follower applies the records.
+const MAX_RECENT_BYTES: usize = 1 << 20;
+const MAX_RECENT_RESPONSE_BYTES: usize = 4 << 20;
 
 /// The answer to one request. Dropping it ends the subscription.
 pub struct LogStream<F: FileSystem> {
@@ -31,6 +35,20 @@ impl<F: FileSystem> StorageNode<F> {
         while stream.send_commits(pacer, send).is_continue() {
             wait();
         }
+    }
+
+    /// Answers `ReadRecentLog` without I/O.
+    pub fn read_recent_log(&self, request_id: u64, starts: &[(ReadTarget, Lsn)]) -> ReadResponse {
+        let mut replica = self.lock_replica();
+        let admitted = starts.iter().filter(|(target, _)| replica.admit_read(target).is_ok());
+        let admitted = Vec::from_iter(admitted);
+        drop(replica);
+        let mut records = Vec::new();
+        for &(ReadTarget { slot, min_lsn, .. }, first_lsn) in admitted {
+            let max_bytes = MAX_RECENT_BYTES.min(MAX_RECENT_RESPONSE_BYTES - records.len());
+            self.engine.copy_recent_records(slot, (first_lsn, min_lsn), max_bytes, &mut records);
+        }
+        ReadResponse::new(request_id, vec![ReadItem::Records(RecordBatch(records.into()))], true)
     }
 
     /// Sends a failure for each slot that cannot be read. The log writer calls `wake` when

@@ -149,6 +149,7 @@ impl<F: FileSystem> StorageNode<F> {
             ReadOperation::GrantResponses { .. }
             | ReadOperation::ProbeLogs { .. }
             | ReadOperation::FollowLog { .. }
+            | ReadOperation::ReadRecentLog { .. }
             | ReadOperation::ReadClock
             | ReadOperation::Echo { .. } => return,
         }

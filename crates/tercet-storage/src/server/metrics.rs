@@ -48,6 +48,7 @@ impl Metrics {
             ReadOperation::Fetch { .. } => self.fetches.inc(),
             ReadOperation::GrantResponses { .. }
             | ReadOperation::ReadClock
+            | ReadOperation::ReadRecentLog { .. }
             | ReadOperation::Echo { .. }
             | ReadOperation::PublishHotKeys { .. }
             | ReadOperation::ListHotKeys { .. }

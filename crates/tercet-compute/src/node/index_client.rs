@@ -1,0 +1,200 @@
+//! The thread that gets read indexes for this node's followed tables, and applies the records up to them.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
+};
+use tercet_cluster::Topology;
+use tercet_log::message::{IndexProbe, ReadRequest};
+use tercet_log::{NodeId, REPLICA_COUNT, Record, Slot, Time};
+use tercet_net::threads::spawn_runtime;
+use tercet_net::{Connection, Service};
+use tercet_residency::{IndexOutput, Peer, ProbedIndex, Progress, SlotRoutes};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::mpsc;
+use tokio::task::{JoinHandle, spawn_local};
+
+use super::Node;
+use crate::replication::read_time;
+
+enum Request {
+    Probe(IndexProbe),
+    Pull(ReadRequest),
+}
+
+struct Routes {
+    node: &'static Node,
+    topology: Arc<Topology>,
+}
+
+impl SlotRoutes for Routes {
+    fn find_owner(&self, slot: Slot) -> Option<NodeId> {
+        let owner = self.node.find_owner(&self.topology, slot);
+        owner.filter(|&owner| owner != self.node.ownership.node_id)
+    }
+
+    fn rank_replicas(&self, slot: Slot) -> [NodeId; REPLICA_COUNT] {
+        let mut replicas = self.topology.slots.get(slot).expect("the slot has an owner").replicas;
+        replicas.sort_by_key(|id| {
+            let replica = &self.topology.storage_nodes[id];
+            (replica.is_down, replica.zone != self.node.config.node.zone)
+        });
+        replicas
+    }
+}
+
+/// The client's timeouts bound each queue.
+type Links = BTreeMap<Peer, (mpsc::UnboundedSender<Request>, JoinHandle<()>)>;
+
+impl Node {
+    pub fn spawn_index_client(&'static self) -> io::Result<()> {
+        let runtime = spawn_runtime("read-index")?;
+        let _context = runtime.enter();
+        // Tokio's timers have a resolution of 1 ms.
+        let flags = TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK;
+        let timer = timerfd_create(TimerfdClockId::Monotonic, flags)?;
+        // SAFETY: an `OwnedFd` keeps its descriptor open, and the task never replaces it.
+        let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
+        runtime.spawn(async move {
+            let (mut links, mut expiry) = (Links::new(), None);
+            loop {
+                let deadline = self.drive_index_client(&mut links);
+                if let Some(deadline) = deadline.filter(|&time| expiry.is_none_or(|old| time < old)) {
+                    // A delay of 0 would disarm the timer.
+                    let delay = deadline.duration_since(read_time()).max(Duration::from_nanos(1));
+                    let it_value = delay.try_into().expect("the delay is short");
+                    let setting = Itimerspec { it_interval: Timespec::default(), it_value };
+                    timerfd_settime(&timer, TimerfdTimerFlags::empty(), &setting)
+                        .expect("the timer and its setting are valid");
+                    expiry = Some(deadline);
+                }
+                tokio::select! {
+                    biased;
+                    () = self.read_indexes.has_input.notified() => {}
+                    readiness = timer.readable() => {
+                        readiness.expect("the runtime is running").clear_ready();
+                        expiry = None;
+                    }
+                }
+            }
+        });
+        Ok(())
+    }
+
+    /// Returns the time of the next call. Event loops wait for the client's lock, so outputs are
+    /// executed without it.
+    fn drive_index_client(&'static self, links: &mut Links) -> Option<Time> {
+        let routes = Routes { node: self, topology: self.controller.get_topology() };
+        let metadata_revision = self.metadata.get_current().hash_revisions();
+        let mut results = Vec::new();
+        loop {
+            let mut client = self.read_indexes.client.lock();
+            let now = read_time();
+            for (slot, progress) in results.drain(..) {
+                client.handle_progress(now, slot, progress);
+            }
+            client.send_requests(now, &routes);
+            let outputs = Vec::from_iter(std::iter::from_fn(|| client.poll_output()));
+            if outputs.is_empty() {
+                return client.next_timeout();
+            }
+            drop(client);
+            for output in outputs {
+                let (peer, request) = match output {
+                    IndexOutput::Probe(owner, probe) => (Peer::Owner(owner), Request::Probe(probe)),
+                    IndexOutput::Pull(pull) => (Peer::Replica(pull.storage_node), Request::Pull(pull)),
+                    IndexOutput::Disconnect(peer) => {
+                        links.remove(&peer).inspect(|(_, task)| task.abort());
+                        continue;
+                    }
+                    // A revoked user must not read here after the owner has refused it.
+                    IndexOutput::Advance { slot, index, .. }
+                        if index.metadata_revision != metadata_revision =>
+                    {
+                        results.push((slot, Progress::Unusable));
+                        continue;
+                    }
+                    IndexOutput::Advance { slot, index, records } => {
+                        results.push((slot, self.advance_table(slot, index, records)));
+                        continue;
+                    }
+                    IndexOutput::Wake(waker) => {
+                        waker.wake();
+                        continue;
+                    }
+                };
+                let (requests, _) = links.entry(peer).or_insert_with(|| {
+                    let (sender, requests) = mpsc::unbounded_channel();
+                    (sender, spawn_local(self.run_index_link(peer, requests)))
+                });
+                _ = requests.send(request);
+            }
+        }
+    }
+
+    fn advance_table(&self, slot: Slot, index: ProbedIndex, records: Vec<Record>) -> Progress {
+        let tables = &self.ownership.residency.scheduler_config.followed_tables;
+        let drop_garbage = |garbage| self.slots.deallocator.drop_in_background(garbage);
+        let follower = tables.find_follower(slot);
+        follower.map_or(Progress::Unusable, |next| next.advance_to(index, records, drop_garbage))
+    }
+
+    async fn run_index_link(&self, peer: Peer, requests: mpsc::UnboundedReceiver<Request>) {
+        let Err(error) = self.exchange_index_messages(peer, requests).await;
+        tracing::debug!(?peer, %error, "a connection for read indexes ended");
+        self.read_indexes.client.lock().handle_disconnect(read_time(), peer);
+        self.read_indexes.has_input.notify_one();
+    }
+
+    async fn exchange_index_messages(
+        &self,
+        peer: Peer,
+        mut requests: mpsc::UnboundedReceiver<Request>,
+    ) -> io::Result<Infallible> {
+        let topology = self.controller.get_topology();
+        let target = match peer {
+            Peer::Owner(id) => (topology.compute_nodes.get(&id))
+                .map(|owner| (&owner.bus_address, Service::ReadIndex)),
+            Peer::Replica(id) => (topology.storage_nodes.get(&id))
+                .map(|replica| (&replica.address, Service::UrgentRead)),
+        };
+        let (address, service) = target.ok_or(io::ErrorKind::NotFound)?;
+        let Connection { mut sender, mut receiver } = self.network.connect(address, service).await?;
+        let send_requests = async {
+            loop {
+                match requests.recv().await.ok_or(io::ErrorKind::BrokenPipe)? {
+                    Request::Probe(probe) => sender.send(&probe).await?,
+                    Request::Pull(pull) => sender.send(&pull).await?,
+                }
+            }
+        };
+        let receive_answers = async {
+            let client = &self.read_indexes.client;
+            loop {
+                match peer {
+                    Peer::Owner(id) => {
+                        let answer = receiver.receive().await?;
+                        client.lock().handle_answer(read_time(), id, answer);
+                    }
+                    Peer::Replica(id) => {
+                        let response = receiver.receive().await?;
+                        client.lock().handle_records(read_time(), id, response);
+                    }
+                }
+                self.read_indexes.has_input.notify_one();
+            }
+        };
+        tokio::select! {
+            biased;
+            result = send_requests => result,
+            result = receive_answers => result,
+        }
+    }
+}
