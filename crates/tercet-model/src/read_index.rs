@@ -95,10 +95,15 @@ pub enum Action {
     CommitRecord(Epoch),
     /// A read, or the acknowledgement of a write.
     ReplyAtOwner(Epoch),
-    AdoptLog { length: u8 },
+    AdoptLog {
+        length: u8,
+    },
     StartServing,
     /// The follower's replica gets a prefix of an owner's log.
-    CopyLog { epoch: Epoch, length: u8 },
+    CopyLog {
+        epoch: Epoch,
+        length: u8,
+    },
     /// The replica's stream delivers a record that an owner has committed.
     StreamRecord(Epoch),
     PullRecord,
@@ -172,7 +177,14 @@ impl Model for ReadIndexModel {
             let Owner { stored_length, length, .. } = state.owners[0];
             actions.extend((stored_length..=length).map(|length| AdoptLog { length }));
         }
-        actions.extend([StartServing, PullRecord, ReceiveRead, SendProbe, ConfirmProbe, AnswerRead]);
+        actions.extend([
+            StartServing,
+            PullRecord,
+            ReceiveRead,
+            SendProbe,
+            ConfirmProbe,
+            AnswerRead,
+        ]);
     }
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
@@ -224,7 +236,8 @@ impl Model for ReadIndexModel {
                 next.table = state.get_position(state.replica_log.epoch, state.table.length + 1);
             }
             Action::ReceiveRead => {
-                (state.read.is_none() && state.answered_count < FOLLOWER_READ_COUNT).then_some(())?;
+                (state.read.is_none() && state.answered_count < FOLLOWER_READ_COUNT)
+                    .then_some(())?;
                 next.read = Some(Read { min_length: state.visible_length, is_probed: false });
             }
             Action::SendProbe => {

@@ -5,7 +5,9 @@ use std::hash::Hash;
 
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
-use crate::{ConfirmationModel, Guard, HoldModel, LeaseModel, LogModel, Parameters, ReadIndexModel};
+use crate::{
+    ConfirmationModel, Guard, HoldModel, LeaseModel, LogModel, Parameters, ReadIndexModel,
+};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Fault {

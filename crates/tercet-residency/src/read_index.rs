@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tercet_log::message::{
-    IndexAnswer, IndexCodec, IndexProbe, ReadClass, ReadIndex, ReadItem, ReadOperation, ReadRequest,
-    ReadResponse, ReadTarget,
+    IndexAnswer, IndexCodec, IndexProbe, ReadClass, ReadIndex, ReadItem, ReadOperation,
+    ReadRequest, ReadResponse, ReadTarget,
 };
 use tercet_log::{Lsn, NodeId, REPLICA_COUNT, Record, Slot, Time};
 
@@ -42,7 +42,9 @@ pub struct ProbedIndex {
 pub enum Progress {
     /// It answers the reads of the index, until it applies another record.
     Reached,
-    Lacks { next_lsn: Lsn },
+    Lacks {
+        next_lsn: Lsn,
+    },
     /// It has received the records, but cannot apply them now.
     Busy,
     /// It needs a later index.
@@ -76,7 +78,11 @@ pub enum IndexOutput<W> {
     /// The driver delivers no further event of the current connection.
     Disconnect(Peer),
     /// The driver passes both to the slot's table, and the result to [`IndexClient::handle_progress`].
-    Advance { slot: Slot, index: ProbedIndex, records: Vec<Record> },
+    Advance {
+        slot: Slot,
+        index: ProbedIndex,
+        records: Vec<Record>,
+    },
     /// The read tries the table again.
     Wake(W),
 }
@@ -109,9 +115,14 @@ struct CatchUp {
 enum Step {
     /// An [`IndexOutput::Advance`] is pending.
     Advancing,
-    Pull { next_lsn: Lsn },
+    Pull {
+        next_lsn: Lsn,
+    },
     /// Advances again at `time`, or when the pull with `request_id` is answered.
-    Wait { time: Time, request_id: Option<u64> },
+    Wait {
+        time: Time,
+        request_id: Option<u64>,
+    },
 }
 
 #[derive(Default)]
@@ -334,7 +345,8 @@ impl<W> IndexClient<W> {
                     self.outputs.push_back(IndexOutput::Advance { slot, index, records });
                 }
                 Step::Pull { next_lsn } => {
-                    let attempt = now.duration_since(*start_time).div_duration_f32(PULL_HEDGE_DELAY);
+                    let attempt =
+                        now.duration_since(*start_time).div_duration_f32(PULL_HEDGE_DELAY);
                     let mut replicas = routes.rank_replicas(slot);
                     replicas.rotate_left(attempt as usize % REPLICA_COUNT);
                     let is_usable = |&node: &NodeId| self.can_send(now, Peer::Replica(node));
@@ -344,7 +356,8 @@ impl<W> IndexClient<W> {
                         let target = ReadTarget { slot, owner_epoch, min_lsn };
                         pulls.entry(node).or_default().push((target, next_lsn));
                     }
-                    *step = Step::Wait { time: now + PULL_HEDGE_DELAY, request_id: Some(request_id) };
+                    *step =
+                        Step::Wait { time: now + PULL_HEDGE_DELAY, request_id: Some(request_id) };
                 }
                 _ => {}
             }

@@ -182,6 +182,41 @@ const MUTATIONS: &[Mutation] = &[
         original: "(Some(now), true)",
         replacement: "(Some(now), false)",
     },
+    Mutation {
+        name: "read index: probe after the arrival",
+        scenario: None,
+        path: "tercet-residency/src/follower/serving.rs",
+        original: "arrival < probe_time &&",
+        replacement: "",
+    },
+    Mutation {
+        name: "read index: table at the index",
+        scenario: None,
+        path: "tercet-residency/src/follower/serving.rs",
+        original: "self.0.position == index.position",
+        replacement: "self.0.position >= index.position",
+    },
+    Mutation {
+        name: "read index: key of several LSNs",
+        scenario: None,
+        path: "tercet-residency/src/follower.rs",
+        original: "self.exact_lsn.max(snapshot.max_lsn)",
+        replacement: "0",
+    },
+    Mutation {
+        name: "read index: replay on a late key",
+        scenario: None,
+        path: "tercet-residency/src/follower/replay.rs",
+        original: "effects.peek().is_none()",
+        replacement: "true",
+    },
+    Mutation {
+        name: "read index: pull of the owner's epoch",
+        scenario: None,
+        path: "tercet-storage/src/node/follow.rs",
+        original: "replica.admit_read(target).is_ok()",
+        replacement: "true",
+    },
 ];
 
 /// Makes a compute node believe in its lease forever, and learn of a fence only by appending.
@@ -210,8 +245,8 @@ const IGNORED_LEASE: [Mutation; 3] = [
 ];
 
 /// The starts of the simulator's messages. A lack of progress is the weakest, so it is last.
-const VIOLATION_PREFIXES: [&str; 8] =
-    ["P1:", "P1 or P3:", "P2:", "I4:", "I5 or I6:", "I10:", "Expiry:", "P5:"];
+const VIOLATION_PREFIXES: [&str; 9] =
+    ["P1:", "P1 or P3:", "P2:", "I4:", "I5 or I6:", "I10:", "I13:", "Expiry:", "P5:"];
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -300,7 +335,7 @@ fn run_cargo(workspace: &Path, arguments: &str, last_argument: &str) -> Result<(
 /// Returns an invariant that the random seeds report as violated, and one that the scripts do.
 fn run_simulator(workspace: &Path) -> Result<Vec<String>> {
     let mut findings = Vec::new();
-    for module in ["seeds", "recovery", "stopped_clocks"] {
+    for module in ["seeds", "recovery", "replica_reads", "stopped_clocks"] {
         let (_, report) =
             run_cargo(workspace, "test -p tercet-sim --test simulation", &format!("{module}::"))?;
         let prefix = VIOLATION_PREFIXES.into_iter().find(|prefix| report.contains(prefix));

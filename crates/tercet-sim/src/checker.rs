@@ -27,6 +27,8 @@ struct SlotHistory {
     committed: Vec<Entry>,
     /// The highest epoch that has started to serve.
     serving_epoch: Epoch,
+    /// The last record that an owner which has served knows to be committed. A reply may show it.
+    visible_lsn: Lsn,
     /// Records with the time of a clock that had stopped, which their owner must withdraw.
     misdated: Vec<LogPosition>,
 }
@@ -73,6 +75,9 @@ impl Checker {
     /// far must be prefixes of one another.
     pub fn record_commit(&mut self, slot: Slot, mut position: LogPosition) {
         let history = self.get_history(slot);
+        if position.epoch <= history.serving_epoch {
+            history.visible_lsn = history.visible_lsn.max(position.lsn);
+        }
         let mut new_entries = Vec::new();
         while position.lsn > history.committed.len() as Lsn {
             let entry = history.entries[&position];
@@ -96,6 +101,30 @@ impl Checker {
     pub fn record_serving(&mut self, slot: Slot, epoch: Epoch) {
         let history = self.get_history(slot);
         history.serving_epoch = history.serving_epoch.max(epoch);
+        let count = history.committed.partition_point(|entry| entry.position.epoch <= epoch);
+        history.visible_lsn = history.visible_lsn.max(count as Lsn);
+    }
+
+    pub fn get_visible_lsn(&mut self, slot: Slot) -> Lsn {
+        self.get_history(slot).visible_lsn
+    }
+
+    /// A follower answers with its table at `position`. `min_lsn` was visible when the read arrived.
+    /// Returns the state that the table must have.
+    pub fn check_replica_read(
+        &mut self,
+        slot: Slot,
+        position: LogPosition,
+        min_lsn: Lsn,
+    ) -> StateDigest {
+        let max_lsn = self.get_visible_lsn(slot);
+        assert!(
+            (min_lsn..=max_lsn).contains(&position.lsn),
+            "I13: a follower of slot {slot} showed {position:?}, while owners showed LSN {min_lsn} to {max_lsn}"
+        );
+        let entry = self.get_committed(slot, position.lsn).expect("an index has a record");
+        assert_eq!(position, entry.position, "I13: a follower of slot {slot} has diverged");
+        entry.digest
     }
 
     pub fn record_misdated(&mut self, slot: Slot, position: LogPosition) {

@@ -24,6 +24,7 @@ pub enum Machines {
 pub struct Config {
     pub machines: Machines,
     pub has_clock_drift: bool,
+    pub has_read_replicas: bool,
     pub storage_node_count: usize,
     pub compute_node_count: usize,
     /// Its `slot_ranges` are the sample of slots that have logs.
@@ -42,6 +43,7 @@ impl Default for Config {
         Self {
             machines: Machines::Unknown,
             has_clock_drift: true,
+            has_read_replicas: false,
             storage_node_count: 3,
             compute_node_count: 3,
             node_options: NodeOptions {
@@ -91,6 +93,7 @@ impl Config {
             machines: [Machines::Unknown, Machines::OnePerZone, Machines::OnePerNode]
                 [choose(&[0, 1, 2, 2]) as usize],
             has_clock_drift: choose(&[0, 1, 1]) == 1,
+            has_read_replicas: choose(&[0, 1]) == 1,
         }
     }
 

@@ -12,7 +12,8 @@ use tercet_cluster::{
     ClientCommand, CommandResult, ComputeReport, StorageReport, Topology, TopologyDelta,
 };
 use tercet_log::message::{
-    LeaseGrant, LeaseRequest, ReadRequest, ReadResponse, ReplicaMessage, WriterMessage,
+    IndexAnswer, IndexProbe, LeaseGrant, LeaseRequest, ReadRequest, ReadResponse, ReplicaMessage,
+    WriterMessage,
 };
 use tercet_log::replica::ConnectionId;
 use tercet_log::{Incarnation, NodeId, Time};
@@ -31,6 +32,8 @@ pub enum Packet {
     LeaseGrant(LeaseGrant),
     ReadRequest(Box<ReadRequest>),
     ReadResponse(ReadResponse),
+    IndexProbe(IndexProbe),
+    IndexAnswer(IndexAnswer),
     Command(u64, Box<ClientCommand>),
     CommandResult(u64, CommandResult),
     Subscribe,
@@ -46,6 +49,10 @@ pub enum Packet {
 pub struct Socket(u32);
 
 impl Socket {
+    pub fn is_accepted(self) -> bool {
+        self > self.peer()
+    }
+
     fn peer(self) -> Self {
         Self(self.0 ^ 1)
     }

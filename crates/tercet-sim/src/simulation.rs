@@ -78,6 +78,7 @@ impl Simulation {
                 initial_compute_node_count: config.compute_node_count,
                 initial_storage_node_count: config.storage_node_count,
                 storage_replacement_delay: config.storage_replacement_delay,
+                has_read_replicas: config.has_read_replicas,
                 ..PlannerConfig::default()
             }),
             storage_hosts: (1..=config.storage_node_count)
@@ -266,6 +267,14 @@ impl Simulation {
         let is_executed = process.execute_read(&mut self.context, slot);
         process.drain_outputs(&mut self.context, &self.config);
         is_executed
+    }
+
+    /// Returns whether `host` follows the slot. The read then waits for its index.
+    pub fn execute_replica_read(&mut self, host: HostId, slot: Slot) -> bool {
+        let Some(process) = self.compute_processes.get_mut(&host) else { return false };
+        let is_followed = process.start_replica_read(&mut self.context, slot);
+        process.drain_outputs(&mut self.context, &self.config);
+        is_followed
     }
 
     /// Fails the run if the record that `host` has last created for `slot` ever commits.

@@ -66,7 +66,8 @@ impl Node {
             let (mut links, mut expiry) = (Links::new(), None);
             loop {
                 let deadline = self.drive_index_client(&mut links);
-                if let Some(deadline) = deadline.filter(|&time| expiry.is_none_or(|old| time < old)) {
+                if let Some(deadline) = deadline.filter(|&time| expiry.is_none_or(|old| time < old))
+                {
                     // A delay of 0 would disarm the timer.
                     let delay = deadline.duration_since(read_time()).max(Duration::from_nanos(1));
                     let it_value = delay.try_into().expect("the delay is short");
@@ -109,7 +110,9 @@ impl Node {
             for output in outputs {
                 let (peer, request) = match output {
                     IndexOutput::Probe(owner, probe) => (Peer::Owner(owner), Request::Probe(probe)),
-                    IndexOutput::Pull(pull) => (Peer::Replica(pull.storage_node), Request::Pull(pull)),
+                    IndexOutput::Pull(pull) => {
+                        (Peer::Replica(pull.storage_node), Request::Pull(pull))
+                    }
                     IndexOutput::Disconnect(peer) => {
                         links.remove(&peer).inspect(|(_, task)| task.abort());
                         continue;
@@ -166,7 +169,8 @@ impl Node {
                 .map(|replica| (&replica.address, Service::UrgentRead)),
         };
         let (address, service) = target.ok_or(io::ErrorKind::NotFound)?;
-        let Connection { mut sender, mut receiver } = self.network.connect(address, service).await?;
+        let Connection { mut sender, mut receiver } =
+            self.network.connect(address, service).await?;
         let send_requests = async {
             loop {
                 match requests.recv().await.ok_or(io::ErrorKind::BrokenPipe)? {

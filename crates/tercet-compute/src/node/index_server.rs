@@ -31,7 +31,8 @@ struct PendingAnswer {
 impl PendingAnswer {
     fn poll_confirmations(&mut self, waker: &Waker) -> Poll<()> {
         while let Some((index, log)) = self.unconfirmed_logs.last() {
-            let result = std::task::ready!(log.poll_confirmation(self.arrival, self.arrival, waker));
+            let result =
+                std::task::ready!(log.poll_confirmation(self.arrival, self.arrival, waker));
             self.indexes[*index].1.take_if(|_| result.is_err());
             self.unconfirmed_logs.pop();
         }
@@ -101,7 +102,8 @@ async fn send_answers(
     let mut codec = IndexCodec::default();
     while let Some(mut answer) = answers.recv().await {
         let deadline = answer.deadline;
-        _ = timeout_at(deadline, poll_fn(|context| answer.poll_confirmations(context.waker()))).await;
+        _ = timeout_at(deadline, poll_fn(|context| answer.poll_confirmations(context.waker())))
+            .await;
         for (index, log) in answer.unconfirmed_logs {
             let result = log.poll_confirmation(answer.arrival, answer.arrival, Waker::noop());
             answer.indexes[index].1.take_if(|_| result != Poll::Ready(Ok(())));

@@ -10,8 +10,8 @@ mod sort;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use chunk::{Chunk, read_record_length};
 pub use chunk::split_records;
+use chunk::{Chunk, read_record_length};
 pub use sort::SortedEffects;
 use tercet_log::Lsn;
 use tercet_prefetch::PrefetchQueue;

@@ -74,9 +74,14 @@ impl IndexCodec {
         self.metadata_revision
     }
 
-    pub fn encode_answer(&mut self, indexes: &[(Slot, Option<ReadIndex>)], metadata_revision: u64) -> IndexAnswer {
+    pub fn encode_answer(
+        &mut self,
+        indexes: &[(Slot, Option<ReadIndex>)],
+        metadata_revision: u64,
+    ) -> IndexAnswer {
         let previous_revision = std::mem::replace(&mut self.metadata_revision, metadata_revision);
-        let metadata_revision = (metadata_revision != previous_revision).then_some(metadata_revision);
+        let metadata_revision =
+            (metadata_revision != previous_revision).then_some(metadata_revision);
         let first_time_ms = indexes.iter().find_map(|(_, index)| Some(index.as_ref()?.time_ms));
         let time_ms = first_time_ms.unwrap_or(self.time_ms);
         let time_difference_ms = time_ms.wrapping_sub(self.time_ms).cast_signed();

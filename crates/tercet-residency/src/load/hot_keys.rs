@@ -106,8 +106,9 @@ impl<'a, H: Host> Run<'a, H> {
         prefix: u32,
     ) -> Option<PrefixRead<'a>> {
         let inspect = |table: &SlotTable| table.is_prefix_missing(prefix).then(|| table.hasher());
-        let (hasher, guard, target) =
-            destination.begin_scan(self.host, (get_hash_range(prefix), ReadScope::Keys), inspect).await?;
+        let (hasher, guard, target) = destination
+            .begin_scan(self.host, (get_hash_range(prefix), ReadScope::Keys), inspect)
+            .await?;
         Some(PrefixRead { destination, prefix, target, hasher, guard })
     }
 

@@ -187,7 +187,8 @@ impl<H: Host> Run<'_, H> {
             return destination.with_owned_table(self.host, acquire).await?.map(Guard::Owned);
         };
         follower.add_large_key(&key.key);
-        let (barrier, residency) = follower.begin_read(ReadScope::Keys, |table| table.get_residency(&key.key))?;
+        let (barrier, residency) =
+            follower.begin_read(ReadScope::Keys, |table| table.get_residency(&key.key))?;
         (residency != Residency::Resident).then_some(Guard::Followed(barrier))
     }
 

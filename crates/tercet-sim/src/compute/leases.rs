@@ -8,6 +8,7 @@ use tercet_log::writer::SlotStatus;
 use tercet_log::{Epoch, NodeId, Slot, Time};
 
 use super::ComputeProcess;
+use super::replica_reads::ProbedSlot;
 use crate::config::Config;
 use crate::context::Context;
 use crate::network::Packet;
@@ -19,6 +20,7 @@ pub struct WaitingRead {
     arrival: Time,
     /// The highest epoch that served the slot at that moment.
     serving_epoch: Epoch,
+    probed: Option<ProbedSlot>,
 }
 
 impl ComputeProcess {
@@ -39,6 +41,15 @@ impl ComputeProcess {
 
     /// Returns whether the read was executed. [`Self::drain_outputs`] must follow.
     pub fn execute_read(&mut self, context: &mut Context, slot: Slot) -> bool {
+        self.start_read(context, slot, None)
+    }
+
+    pub(super) fn start_read(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        probed: Option<ProbedSlot>,
+    ) -> bool {
         if let Some(epoch) = self.find_leased_epoch(context, slot) {
             context.checker.check_lease_read(slot, epoch);
         }
@@ -47,17 +58,18 @@ impl ComputeProcess {
         // Executing takes time, so a renewal that follows has a later send time.
         context.hosts[self.host].monotonic_offset += Duration::from_nanos(1);
         let serving_epoch = context.checker.get_serving_epoch(slot);
-        self.waiting_reads.push(WaitingRead { slot, epoch, lease, arrival, serving_epoch });
+        self.waiting_reads.push(WaitingRead { slot, epoch, lease, arrival, serving_epoch, probed });
         self.lease_holder.request_confirmation(lease, arrival);
         true
     }
 
     /// Answers the confirmed reads, and sends renewals for the others. Returns when to call it again.
     pub(super) fn confirm_reads(&mut self, context: &mut Context) -> Option<Time> {
-        self.waiting_reads.retain(|&WaitingRead { slot, epoch, lease, arrival, serving_epoch }| {
+        self.waiting_reads.retain(|&WaitingRead { slot, epoch, lease, arrival, serving_epoch, probed }| {
             let is_owned = self.lease_holder.list_slots(lease).iter().any(|held| held.0.contains(slot));
             let Some(status) = self.lease_holder.get_status(lease).filter(|_| is_owned) else {
                 context.statistics.unanswered_stale_reads += u64::from(epoch < serving_epoch);
+                probed.inspect(|&probed| self.replica_reads.finish_read(slot, probed, false));
                 return false;
             };
             if !status.confirms(arrival) {
@@ -67,10 +79,12 @@ impl ComputeProcess {
                 epoch >= serving_epoch,
                 "I5 or I6: epoch {epoch} of slot {slot} confirmed a read that arrived while epoch {serving_epoch} served"
             );
+            probed.inspect(|&probed| self.replica_reads.finish_read(slot, probed, true));
             context.statistics.confirmed_reads += 1;
             context.statistics.locally_confirmed_reads += u64::from(status.renewal.monotonic <= arrival);
             false
         });
+        self.send_index_answers(context);
         let round = self.lease_holder.poll_confirmation_round(context.read_clock(self.host));
         round.targets.into_iter().for_each(|target| self.send_renewal(context, target));
         round.next_poll_time

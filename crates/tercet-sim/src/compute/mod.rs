@@ -5,6 +5,7 @@ mod host;
 mod leases;
 mod links;
 mod reads;
+mod replica_reads;
 mod report;
 mod tables;
 
@@ -29,6 +30,7 @@ use self::host::SimulatedHost;
 use self::leases::WaitingRead;
 use self::links::Link;
 use self::reads::{FetchToken, PendingRead};
+use self::replica_reads::ReplicaReads;
 use self::tables::Operation;
 use crate::config::Config;
 use crate::context::{Context, HostId, Timer, ZONE_NAMES};
@@ -76,6 +78,7 @@ pub struct ComputeProcess {
     lease_holder: LeaseHolder,
     storage_clocks: StorageClocks,
     waiting_reads: Vec<WaitingRead>,
+    replica_reads: ReplicaReads,
     /// For the slots whose time has jumped ahead, the last record that may have the earlier time.
     misdated_positions: BTreeMap<Slot, LogPosition>,
     links: BTreeMap<NodeId, Link>,
@@ -105,6 +108,7 @@ impl ComputeProcess {
             context,
             ClientCommand::RegisterCompute { registration, previous_node: None },
         );
+        context.hosts[host].is_listening = true;
         context.set_timer(host, Timer::Tick, Duration::ZERO);
         context.set_timer(host, Timer::Request, Duration::ZERO);
         Self {
@@ -124,6 +128,7 @@ impl ComputeProcess {
             lease_holder: LeaseHolder::new(read_mode),
             storage_clocks: StorageClocks::default(),
             waiting_reads: Vec::new(),
+            replica_reads: ReplicaReads::default(),
             misdated_positions: BTreeMap::new(),
             links: BTreeMap::new(),
             slots: BTreeMap::new(),
@@ -167,10 +172,19 @@ impl ComputeProcess {
                 let delay = context.draw_duration(2 * interval);
                 context.set_timer(self.host, Timer::Request, delay);
                 self.execute_requests(context);
+                self.start_replica_reads(context, config);
             }
         }
         self.open_append_connections(context, config);
         self.drain_outputs(context, config);
+    }
+
+    fn start_replica_reads(&mut self, context: &mut Context, config: &Config) {
+        for slot in config.iter_sampled_slots(SlotRange::ALL) {
+            if context.random.random() {
+                self.start_replica_read(context, slot);
+            }
+        }
     }
 
     pub fn withdraw_epochs(&mut self, context: &mut Context, config: &Config) {
@@ -209,7 +223,13 @@ impl ComputeProcess {
                 self.update_links(context);
                 self.report_unsampled_slots(context, config);
             }
+        } else if self.replica_reads.has_socket(socket) {
+            self.handle_index_packet(context, socket, packet);
         } else if self.reads.contains_key(&socket) {
+            // A read is most likely to be wrong just when its table changes.
+            if config.request_interval.is_some() && context.random.random_ratio(1, 8) {
+                self.start_replica_reads(context, config);
+            }
             self.handle_read_packet(context, socket, packet);
         } else {
             self.handle_link_packet(context, socket, packet);
@@ -227,7 +247,7 @@ impl ComputeProcess {
             hot_set_percent: context.choose(&[15, 60, 100]),
             followed_bytes: self.followed_bytes.clone(),
             loading_bytes: Arc::default(),
-            followed_tables: Arc::default(),
+            followed_tables: self.replica_reads.tables.clone(),
         };
         let mut shared = self.shared.lock();
         shared.large_key_bytes = context.choose(&[32, 256, 1 << 20]);
@@ -258,9 +278,15 @@ impl ComputeProcess {
             }
         }
         self.send_messages(context);
+        self.advance_replica_reads(context);
         let deadline = self.writer.next_timeout().min(self.get_lifecycle().next_timeout());
         let poll_time = self.confirm_reads(context);
-        let times = [self.fetcher.next_timeout(), self.writer.get_next_send_time(), poll_time];
+        let times = [
+            self.fetcher.next_timeout(),
+            self.writer.get_next_send_time(),
+            poll_time,
+            self.replica_reads.client.next_timeout(),
+        ];
         context.set_deadline(self.host, times.into_iter().flatten().fold(deadline, Time::min));
     }
 

@@ -257,6 +257,12 @@ impl StorageProcess {
             {
                 self.log_streams.open_stream(context, node, socket, starts);
             }
+            Packet::ReadRequest(ref request)
+                if let ReadOperation::ReadRecentLog { starts } = &request.operation =>
+            {
+                let response = node.read_recent_log(request.request_id, starts);
+                context.send(socket, Packet::ReadResponse(response));
+            }
             Packet::ReadRequest(request) => node.serve_read(&request, &mut |response| {
                 send_items_separately(context, socket, response);
                 ControlFlow::Continue(())

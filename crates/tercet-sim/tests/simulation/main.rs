@@ -2,5 +2,6 @@
 
 mod detection;
 mod recovery;
+mod replica_reads;
 mod seeds;
 mod stopped_clocks;
