@@ -33,6 +33,8 @@ pub enum Method {
     Watch,
     /// The transaction after `Watch`.
     WatchedMulti,
+    /// EVAL_RO.
+    ReadOnlyScript,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

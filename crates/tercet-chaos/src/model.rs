@@ -51,6 +51,8 @@ pub enum Command {
     DebitBalance(i64),
     GetGems,
     GrantGems(i64),
+    /// The group's part of a FLUSHALL.
+    Flush,
 }
 
 /// Reads every key of a group.
@@ -206,6 +208,10 @@ impl GroupState {
             DebitBalance(price) => add(&mut self.balance, -price),
             GetGems => self.gems,
             GrantGems(price) => add(&mut self.gems, price),
+            Flush => {
+                *self = Self::default();
+                return Reply::new();
+            }
         };
         smallvec![scalar]
     }

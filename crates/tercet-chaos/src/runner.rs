@@ -86,6 +86,9 @@ pub fn run_scenario(
     {
         builder = builder.env(name, value);
     }
+    if record_config.replica_reads {
+        builder = builder.read_replicas();
+    }
     if let Some(binary) = binary {
         builder = builder.binary(binary);
     }
@@ -97,6 +100,9 @@ pub fn run_scenario(
         loop_disk_bytes: LOOP_DISK_BYTES,
         seed: scenario.seed,
     })?;
+    if record_config.replica_reads {
+        testbed.cluster.wait_for_read_replicas();
+    }
     let record_config = &RecordConfig {
         max_rate: record_config.max_rate.min(scenario.get_rate_limit()),
         ..record_config.clone()
@@ -106,6 +112,10 @@ pub fn run_scenario(
         record_history(&testbed.get_endpoint(), record_config, |recorder| {
             recorder.wait_for_service(SERVICE_TIMEOUT)?;
             std::thread::sleep(HEALTHY_LOAD_DURATION);
+            // A later one would hide lost writes.
+            if record_config.replica_reads {
+                recorder.flush_all()?;
+            }
             for (index, episode) in scenario.episodes.iter().enumerate() {
                 run_episode(&mut testbed, recorder, episode, &mut check_config)
                     .with_context(|| format!("episode {index} ({episode})"))?;

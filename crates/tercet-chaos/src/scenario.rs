@@ -52,6 +52,8 @@ use Expectation::*;
 pub const NAMED_SCENARIOS: &[(&str, Expectation, &str)] = &[
     ("healthy", Available, ""),
     ("kill-compute", Available, "kill:compute-0@0s"),
+    // Short, for `--replica-reads`: an owner that storage and a follower that the controllers cannot reach.
+    ("each-role-fails", Available, "kill:compute-0@0s; partition:compute-1@0s partition:compute-2/controller@0s+1s; kill:storage-2@0s+500ms; terminate:compute-2@0s+0s"),
     ("kill-storage", Available, "kill:storage-0@0s; kill:storage-1@0s kill:compute-2@0s"),
     ("kill-leader", Available, "kill:leader@0s; kill:leader@0s kill:compute-0@0s"),
     ("kill-zone", Available, "kill:leader-zone@0s"),

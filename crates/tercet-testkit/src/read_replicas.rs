@@ -1,6 +1,7 @@
 //! Clusters whose controllers have `--read-replicas`.
 
 use std::collections::BTreeSet;
+use std::io;
 
 use crate::{Cluster, ClusterBuilder, Connection, DEFAULT_TIMEOUT, Role, Value, wait_until};
 
@@ -23,6 +24,10 @@ impl ListedReplica {
 impl Connection {
     /// For each range of CLUSTER SLOTS, its last slot and its replicas.
     pub fn read_replica_map(&mut self) -> Vec<(i64, Vec<ListedReplica>)> {
+        self.try_read_replica_map().expect("cannot read the replicas")
+    }
+
+    pub fn try_read_replica_map(&mut self) -> io::Result<Vec<(i64, Vec<ListedReplica>)>> {
         let parse_range = |range: &Value| match range.as_array()? {
             [_, Value::Integer(last_slot), _, replicas @ ..] => Some((
                 *last_slot,
@@ -30,9 +35,9 @@ impl Connection {
             )),
             _ => None,
         };
-        let reply = self.call(["CLUSTER", "SLOTS"]);
+        let reply = self.try_call(["CLUSTER", "SLOTS"])?;
         let ranges = reply.as_array().and_then(|ranges| ranges.iter().map(parse_range).collect());
-        ranges.unwrap_or_else(|| panic!("CLUSTER SLOTS replied {reply:?}"))
+        ranges.ok_or_else(|| io::Error::other(format!("CLUSTER SLOTS replied {reply:?}")))
     }
 
     /// The replicas that the node lists for the slot of `key`.

@@ -31,15 +31,25 @@ const PROBE_INTERVAL: Timestamp = 300_000;
 pub(super) struct ClientKind {
     pub timeout: Duration,
     is_writer: bool,
+    /// The name that a client of a replica reports.
+    pub library: Option<&'static str>,
 }
 
 pub(super) const CLIENT_KINDS: [ClientKind; 3] = [
     // Outlasts a pause of the node.
-    ClientKind { timeout: Duration::from_secs(25), is_writer: true },
+    ClientKind { timeout: Duration::from_secs(25), is_writer: true, library: None },
     // Abandons writes on a silent connection.
-    ClientKind { timeout: Duration::from_secs(1), is_writer: true },
+    ClientKind { timeout: Duration::from_secs(1), is_writer: true, library: None },
     // A deposed owner could answer its reads, because none waits behind a write.
-    ClientKind { timeout: Duration::from_secs(25), is_writer: false },
+    ClientKind { timeout: Duration::from_secs(25), is_writer: false, library: None },
+];
+
+pub(super) const REPLICA_CLIENT_KINDS: [ClientKind; 3] = [
+    CLIENT_KINDS[2],
+    // Its writes are redirected, and the reads behind them must be too.
+    CLIENT_KINDS[0],
+    // Its writes are forwarded, and the reads behind them must see them.
+    ClientKind { library: Some("ioredis"), ..CLIENT_KINDS[0] },
 ];
 
 pub(super) fn send_load(
@@ -50,6 +60,7 @@ pub(super) fn send_load(
     let rng: &mut SmallRng = &mut rand::make_rng();
     let (mut owned_slots, mut next_refresh_time) = (Vec::new(), Instant::now());
     let (mut is_idle, mut next_load_time) = (true, Instant::now());
+    let uses_owner = kind.is_writer && !session.is_replica;
     let max_pipeline_length =
         if recorder.is_distributed { MAX_DISTRIBUTED_PIPELINE_LENGTH } else { MAX_PIPELINE_LENGTH };
     while !recorder.is_stopping.load(Relaxed) {
@@ -71,7 +82,7 @@ pub(super) fn send_load(
         }
         let is_load_due = start_time >= next_load_time;
         let mut groups = choose_slot(recorder, &owned_slots, rng);
-        if is_load_due && kind.is_writer && is_idle && rng.random_ratio(1, 10) {
+        if is_load_due && uses_owner && is_idle && rng.random_ratio(1, 10) {
             purchase_with_watch(&mut session, groups, rng)?;
         }
         if recorder.is_distributed && kind.is_writer && is_idle {
@@ -91,7 +102,7 @@ pub(super) fn send_load(
         }
         if recorder.is_distributed {
             enqueue_owner_lookup(recorder, &mut session, rng);
-        } else if kind.is_writer {
+        } else if uses_owner {
             enqueue_probe(recorder, &mut session, &owned_slots, rng);
         }
         // A silent node is sent further pipelines. If it is paused, it finds on waking requests
@@ -199,14 +210,17 @@ fn enqueue_operation(
     if rng.random_ratio(1, 25) {
         // Older groups have been flushed, and are not resident just after a takeover.
         group.generation = rng.random_range(0..=group.generation);
-    } else if kind.is_writer {
+    } else if kind.is_writer && (!session.is_replica || rng.random_ratio(1, 4)) {
         let (method, commands) = generate_operation(rng);
         let is_write = commands.iter().any(Command::is_write);
         if let Some(group) = if is_write { groups.reserve_write() } else { Some(group) } {
             return session.enqueue(group, method, commands);
         }
     }
-    let (method, commands) = generate_read_operation(rng);
+    let (mut method, commands) = generate_read_operation(rng);
+    if session.is_replica && rng.random_ratio(1, 8) {
+        method = Method::ReadOnlyScript;
+    }
     session.enqueue(group, method, commands);
 }
 

@@ -2,6 +2,7 @@
 
 mod client;
 mod distributed;
+mod replicas;
 mod session;
 mod wire;
 mod workload;
@@ -16,15 +17,16 @@ use rand::seq::IndexedRandom;
 use tercet_bench::generator::Endpoint;
 use tercet_resp::SLOT_COUNT;
 
-use self::client::{CLIENT_KINDS, ClientKind};
+use self::client::{CLIENT_KINDS, ClientKind, REPLICA_CLIENT_KINDS};
 pub use self::distributed::DistributedConfig;
 use self::session::Session;
 use self::workload::{MAX_UNRESOLVED_WRITE_COUNT, SlotGroups};
-use crate::history::{Commands, GroupId, History, Method, Operation, PartInfo, Timestamp};
-use crate::model::SNAPSHOT;
+use crate::history::{Commands, GroupId, History, Method, Operation, Outcome, PartInfo, Timestamp};
+use crate::model::{Command, Reply, SNAPSHOT};
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(20);
 const FINAL_READ_TIMEOUT: Duration = Duration::from_secs(2);
 const FINAL_READ_PIPELINE_LENGTH: usize = 64;
 
@@ -46,6 +48,10 @@ pub struct RecordConfig {
     #[arg(long, default_value_t = Self::default().final_read_timeout)]
     pub final_read_timeout: humantime::Duration,
 
+    /// Also read at every listed replica. `run` and `soak` then give the controllers --read-replicas
+    #[arg(long)]
+    pub replica_reads: bool,
+
     #[arg(skip)]
     pub distributed: Option<DistributedConfig>,
 }
@@ -57,6 +63,7 @@ impl Default for RecordConfig {
             slots: 128,
             max_rate: 50_000,
             final_read_timeout: Duration::from_secs(60).into(),
+            replica_reads: false,
             distributed: None,
         }
     }
@@ -69,6 +76,8 @@ pub struct Recorder {
     /// When a reply last named each node as an owner.
     redirect_times: Mutex<HashMap<String, Instant>>,
     is_distributed: bool,
+    /// The number of nodes at the start. Unless the recorder is distributed, replicas follow them.
+    initial_node_count: usize,
     /// Part of every key, so that recorders do not interfere with each other or with other data.
     run_id: u32,
     start_time: Instant,
@@ -100,6 +109,10 @@ pub fn record_history<T>(
     during_load: impl FnOnce(&Recorder) -> T,
 ) -> anyhow::Result<(History, T)> {
     let distributed = config.distributed.as_ref();
+    anyhow::ensure!(
+        distributed.is_none() || !config.replica_reads,
+        "--replica-reads cannot be used with --part"
+    );
     let clock_origin = Instant::now();
     let measure_clock =
         || distributed.map(|config| config.measure_start_time(endpoint, clock_origin)).transpose();
@@ -113,6 +126,9 @@ pub fn record_history<T>(
     let result = std::thread::scope(|scope| {
         let _guard = StopGuard(recorder);
         scope.spawn(|| recorder.run_clients(config.clients_per_node.into()));
+        if config.replica_reads {
+            scope.spawn(|| recorder.run_replica_clients(scope));
+        }
         let result = during_load(recorder);
         history.load_end_time = recorder.get_time();
         result
@@ -155,10 +171,15 @@ impl Recorder {
             .map(|owner| owner.address)
             .chain(endpoint.addresses.clone())
             .collect();
-        let client_count = addresses.len() * usize::from(config.clients_per_node);
+        // Each node has an endpoint for itself and for two others.
+        let replica_client_count =
+            3 * REPLICA_CLIENT_KINDS.len() * usize::from(config.replica_reads);
+        let client_count =
+            addresses.len() * (usize::from(config.clients_per_node) + replica_client_count);
         let create_groups = |slot| SlotGroups::new(slot, max_unresolved_write_count);
         Ok(Self {
             endpoint: endpoint.clone(),
+            initial_node_count: addresses.len(),
             addresses: RwLock::new(addresses.into_iter().collect()),
             redirect_times: Mutex::default(),
             is_distributed: distributed.is_some(),
@@ -173,7 +194,10 @@ impl Recorder {
     }
 
     fn get_node_count(&self) -> usize {
-        self.addresses.read().unwrap().len()
+        match self.is_distributed {
+            true => self.addresses.read().unwrap().len(),
+            false => self.initial_node_count,
+        }
     }
 
     fn add_node(&self, address: String) {
@@ -189,13 +213,13 @@ impl Recorder {
     /// Keeps clients running for every node, until the load ends.
     fn run_clients(&self, clients_per_node: usize) {
         std::thread::scope(|scope| {
-            let (mut node_indexes, initial_node_count) = (0..0, self.get_node_count());
+            let mut node_indexes = 0..0;
             while !self.is_stopping.load(Relaxed) {
                 node_indexes.end = self.get_node_count();
                 for node_index in &mut node_indexes {
                     // Otherwise the load would multiply as slots are scattered.
                     let client_count =
-                        if node_index < initial_node_count { clients_per_node } else { 1 };
+                        if node_index < self.initial_node_count { clients_per_node } else { 1 };
                     for &kind in CLIENT_KINDS.iter().cycle().take(client_count) {
                         scope.spawn(move || self.run_client(node_index, kind));
                     }
@@ -236,6 +260,36 @@ impl Recorder {
         }
     }
 
+    /// Sends FLUSHALL to each node, and records it in every group. No slot may move meanwhile.
+    pub fn flush_all(&self) -> anyhow::Result<()> {
+        let call_time = self.get_time();
+        for address in &self.endpoint.addresses {
+            let reply = self.endpoint.connect_to(address, FLUSH_TIMEOUT)?.try_call(["FLUSHALL"])?;
+            anyhow::ensure!(reply.is_ok(), "{address} answered FLUSHALL with {reply:?}");
+        }
+        let (return_time, connection_id) =
+            (self.get_time(), self.next_connection_id.fetch_add(1, Relaxed));
+        let operations = self.list_groups().map(|group| Operation {
+            group,
+            method: Method::Direct,
+            commands: Commands::from_slice(&[Command::Flush]),
+            node_index: 0,
+            connection_id,
+            sequence: 1,
+            call_time,
+            return_time,
+            outcome: Outcome::Success([Reply::new()].into()),
+        });
+        self.operations.lock().unwrap().push(operations.collect());
+        Ok(())
+    }
+
+    fn list_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.slots.iter().map(SlotGroups::get_current_group).flat_map(|current| {
+            (0..=current.generation).map(move |generation| GroupId { generation, ..current })
+        })
+    }
+
     fn get_slot_index(&self, slot: u16) -> usize {
         self.slots.partition_point(|groups| groups.slot < slot)
     }
@@ -259,13 +313,7 @@ impl Recorder {
 
     /// Reads each group until it succeeds. The checker reports the groups that remain unread.
     fn read_all_groups(&self, timeout: Duration) {
-        let mut unread_groups: BTreeSet<GroupId> =
-            (self.slots.iter().map(SlotGroups::get_current_group))
-                .flat_map(|current| {
-                    (0..=current.generation)
-                        .map(move |generation| GroupId { generation, ..current })
-                })
-                .collect();
+        let mut unread_groups = BTreeSet::from_iter(self.list_groups());
         let deadline = Instant::now() + timeout;
         while !unread_groups.is_empty() && Instant::now() < deadline {
             for node_index in 0..self.get_node_count() {

@@ -22,6 +22,9 @@ pub(super) struct Session<'a> {
     connection: Connection,
     address: String,
     node_index: usize,
+    pub is_replica: bool,
+    /// A replica that is no longer listed keeps getting their reads.
+    last_listed_slots: Vec<u16>,
     connection_id: u32,
     timeout: Duration,
     next_sequence: u32,
@@ -47,6 +50,8 @@ impl<'a> Session<'a> {
             connection: recorder.endpoint.connect_to(&address, CONNECT_TIMEOUT)?,
             address,
             node_index,
+            is_replica: false,
+            last_listed_slots: Vec::new(),
             connection_id: recorder.next_connection_id.fetch_add(1, Relaxed),
             timeout,
             next_sequence: 0,
@@ -58,10 +63,27 @@ impl<'a> Session<'a> {
         })
     }
 
+    pub fn start_replica_reads(&mut self, library: Option<&str>) -> io::Result<()> {
+        self.is_replica = true;
+        if let Some(name) = library {
+            self.borrow_connection().try_call(["CLIENT", "SETINFO", "LIB-NAME", name])?;
+        }
+        self.borrow_connection().try_call(["READONLY"]).map(drop)
+    }
+
     /// Returns the slots under load that this node advertises as its own. Nothing may be pending.
     pub fn read_owned_slots(&mut self) -> io::Result<Vec<u16>> {
         if self.recorder.is_distributed {
             return self.read_served_slots();
+        }
+        if self.is_replica {
+            let recorder = self.recorder;
+            if let Some(slots) =
+                recorder.list_replicas(self.borrow_connection())?.remove(&self.address)
+            {
+                self.last_listed_slots = slots;
+            }
+            return Ok(self.last_listed_slots.clone());
         }
         let mut slot_map = self.borrow_connection().read_slot_map()?;
         slot_map.retain(|owner| owner.address == self.address);

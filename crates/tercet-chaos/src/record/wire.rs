@@ -78,6 +78,7 @@ fn build_arguments(command: Command, key_prefix: &str) -> Vec<String> {
         SetBalance(balance) => ("SET", "balance", vec![balance.to_string()]),
         DebitBalance(price) => ("DECRBY", "balance", vec![price.to_string()]),
         GetGems => ("HGET", "inventory", split("gems")),
+        Flush => unreachable!("FLUSHALL is sent for all groups at once"),
         GrantGems(price) => ("HINCRBY", "inventory", vec!["gems".into(), price.to_string()]),
     };
     [name.to_owned(), format!("{key_prefix}{key}")].into_iter().chain(rest).collect()
@@ -129,8 +130,9 @@ pub(super) fn encode_operation(
             requests.insert(0, vec!["MULTI".into()]);
             requests.push(vec!["EXEC".into()]);
         }
-        Method::Script => {
-            let mut arguments = vec!["EVAL".into(), SCRIPT.into(), requests.len().to_string()];
+        Method::Script | Method::ReadOnlyScript => {
+            let name = if method == Method::Script { "EVAL" } else { "EVAL_RO" };
+            let mut arguments = vec![name.into(), SCRIPT.into(), requests.len().to_string()];
             arguments.extend(requests.iter().map(|request| request[1].clone()));
             for request in requests {
                 arguments.push(request.len().to_string());
