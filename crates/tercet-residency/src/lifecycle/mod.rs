@@ -158,6 +158,8 @@ impl Lifecycle {
         });
         self.handoff_ranges = handoffs.map(|(range, _)| *range).collect();
 
+        let successors = topology.iter_successors().filter(|(_, node)| *node == self.node);
+        self.scheduler.set_successor_ranges(successors.map(|(range, _)| range).collect());
         let ranges = topology.list_followed_ranges(self.node);
         if ranges != self.successor_ranges {
             let old_ranges = mem::replace(&mut self.successor_ranges, ranges.clone());

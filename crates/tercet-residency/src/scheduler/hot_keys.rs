@@ -62,14 +62,25 @@ impl HotKeyState {
     }
 }
 
+/// Why a table is followed, in the order in which tables get memory and disk reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Purpose {
+    Handoff,
+    Takeover,
+    /// The node is the slot's read replica, and another is its successor.
+    Reads,
+}
+
 /// The node's state, beside that of its slots.
 pub(super) struct HotKeyPlanner {
     /// The cluster version has the lists.
     pub is_enabled: bool,
-    /// The part of their lists that fits in memory, in steps, for handoffs and for successors.
-    step_counts: [u64; 2],
+    /// The slots whose successor the node is, in ascending order.
+    successor_ranges: Vec<SlotRange>,
+    /// By [`Purpose`], the part of the tables' lists that fits in memory, in steps.
+    step_counts: [u64; 3],
     /// Includes the slots that have missing prefixes.
-    missing_slots: BTreeSet<(Priority, Slot)>,
+    missing_slots: BTreeSet<(Priority, Option<Purpose>, Slot)>,
     load_counts: BTreeMap<Priority, usize>,
     pub warm_ups: WarmUps,
     /// `None` while a sweep runs.
@@ -85,7 +96,8 @@ impl HotKeyPlanner {
     pub fn new() -> Self {
         Self {
             is_enabled: false,
-            step_counts: [FRACTION_STEP_COUNT; 2],
+            successor_ranges: vec![SlotRange::ALL],
+            step_counts: [FRACTION_STEP_COUNT; 3],
             missing_slots: BTreeSet::new(),
             load_counts: BTreeMap::new(),
             warm_ups: WarmUps::default(),
@@ -109,13 +121,24 @@ impl HotKeyPlanner {
         }
     }
 
+    /// `None` if the table holds its whole list in any case.
+    pub fn find_purpose(&self, entry: &Entry) -> Option<Purpose> {
+        let (ranges, slot) = (&self.successor_ranges, entry.destination.slot);
+        let range = ranges.get(ranges.partition_point(|range| range.last < slot));
+        match entry.goal {
+            Goal::HotKeys => Some(Purpose::Handoff),
+            Goal::Successor if range.is_some_and(|range| range.contains(slot)) => {
+                Some(Purpose::Takeover)
+            }
+            Goal::Successor => Some(Purpose::Reads),
+            _ => None,
+        }
+    }
+
     /// Selects the part of `list` that fits.
     pub fn set_list(&self, entry: &mut Entry, list: Arc<HotKeyList>) {
-        let step_count = match entry.goal {
-            Goal::HotKeys => self.step_counts[0],
-            Goal::Successor => self.step_counts[1],
-            _ => FRACTION_STEP_COUNT,
-        };
+        let step_count = (self.find_purpose(entry))
+            .map_or(FRACTION_STEP_COUNT, |purpose| self.step_counts[purpose as usize]);
         let end_prefix = (step_count << FINGERPRINT_BITS) / FRACTION_STEP_COUNT;
         let is_selected = |&prefix: &u32| u64::from(prefix) < end_prefix;
         let prefix_count = list.hash_prefixes.partition_point(is_selected);
@@ -125,10 +148,11 @@ impl HotKeyPlanner {
     }
 
     pub fn set_missing_prefixes(&mut self, slot: Slot, entry: &mut Entry, prefixes: Vec<u32>) {
-        let (priority, state) = (entry.goal.get_hot_key_priority(), &mut entry.hot_keys);
+        let priority = entry.goal.get_hot_key_priority();
         if !prefixes.is_empty() {
-            self.missing_slots.insert((priority, slot));
+            self.missing_slots.insert((priority, self.find_purpose(entry), slot));
         }
+        let state = &mut entry.hot_keys;
         let added_count = prefixes.len().saturating_sub(state.max_missing_count);
         self.warm_ups.add_missing_keys(priority, added_count);
         state.max_missing_count += added_count;
@@ -146,14 +170,36 @@ impl LoadScheduler {
         self.hot_keys.is_enabled
     }
 
+    /// Other slots with [`Goal::Successor`] are followed only for reads. `ranges` are in ascending order.
+    pub fn set_successor_ranges(&mut self, ranges: Vec<SlotRange>) {
+        if ranges != self.hot_keys.successor_ranges {
+            self.hot_keys.successor_ranges = ranges;
+            self.select_hot_keys(|_, entry| entry.goal == Goal::Successor);
+        }
+    }
+
+    /// Selects the keys of the tables that `is_changed` accepts again.
+    fn select_hot_keys(&mut self, is_changed: impl Fn(&HotKeyPlanner, &Entry) -> bool) {
+        for &slot in &self.active_slots {
+            let entry = self.entries.get_mut(slot);
+            if let Some(entry) = entry.filter(|entry| is_changed(&self.hot_keys, entry)) {
+                self.hot_keys.set_list(entry, entry.hot_keys.selection.list.clone());
+            }
+        }
+    }
+
     /// Divides the memory for followed keys. Handoffs come first, since their slots are about to be owned.
     pub(super) fn fit_hot_keys(&mut self, memory: MemoryStatus, large_key_bytes: u64) {
         let mut budget_bytes = memory.get_followed_budget(self.hot_keys.active_bytes);
         budget_bytes = budget_bytes.saturating_sub(large_key_bytes);
-        for (index, goal) in [Goal::HotKeys, Goal::Successor].into_iter().enumerate() {
-            let entries = || self.iter_active_entries().filter(|(_, entry)| entry.goal == goal);
-            let listed_bytes: u64 =
-                entries().map(|(_, entry)| entry.hot_keys.selection.list.memory_bytes).sum();
+        let mut listed_bytes = [0; 3];
+        for (_, entry) in self.iter_active_entries() {
+            if let Some(purpose) = self.hot_keys.find_purpose(entry) {
+                listed_bytes[purpose as usize] += entry.hot_keys.selection.list.memory_bytes;
+            }
+        }
+        for purpose in [Purpose::Handoff, Purpose::Takeover, Purpose::Reads] {
+            let (index, listed_bytes) = (purpose as usize, listed_bytes[purpose as usize]);
             let max_count = budget_bytes.saturating_mul(FRACTION_STEP_COUNT) / listed_bytes.max(1);
             budget_bytes = budget_bytes.saturating_sub(listed_bytes);
             let (old_count, step_count) =
@@ -162,12 +208,8 @@ impl LoadScheduler {
             if step_count == old_count || max_count == old_count + 1 {
                 continue;
             }
-            let slots = Vec::from_iter(entries().map(|(slot, _)| slot));
             self.hot_keys.step_counts[index] = step_count;
-            for slot in slots {
-                let entry = self.entries.get_mut(slot).expect("the slot is active");
-                self.hot_keys.set_list(entry, entry.hot_keys.selection.list.clone());
-            }
+            self.select_hot_keys(|planner, entry| planner.find_purpose(entry) == Some(purpose));
         }
     }
 
@@ -215,13 +257,14 @@ impl LoadScheduler {
         let (mut destinations, mut prefixes, mut replicas) = (Vec::new(), Vec::new(), None);
         let slots = &mut self.hot_keys.missing_slots;
         while prefixes.len() < MAX_PREFIXES_PER_LOAD
-            && let Some(&(_, slot)) = slots.range((priority, 0)..=(priority, Slot::MAX)).next()
+            && let Some(&key @ (.., slot)) =
+                slots.range((priority, None, 0)..).next().filter(|key| key.0 == priority)
         {
             let Some(entry) = self.entries.get_mut(slot).filter(|entry| {
                 !entry.hot_keys.missing_prefixes.is_empty()
                     && entry.goal.get_hot_key_priority() == priority
             }) else {
-                slots.remove(&(priority, slot));
+                slots.remove(&key);
                 continue;
             };
             if *replicas.get_or_insert(entry.replicas) != entry.replicas {

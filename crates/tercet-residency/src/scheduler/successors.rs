@@ -53,12 +53,13 @@ impl LoadScheduler {
                 || !(listing.large_keys.is_empty() && entry.keys.is_empty())
             {
                 let factor = if is_followed { INCUMBENT_FACTOR } else { 1.0 };
-                candidates.push((Reverse(((entry.write_rate * factor) as u64, is_followed)), slot));
+                let rank = Reverse(((entry.write_rate * factor) as u64, is_followed));
+                candidates.push((self.hot_keys.find_purpose(entry), rank, slot));
             }
         }
         candidates.sort_unstable();
         let mut budget_bytes = memory.get_large_key_budget();
-        for (_, slot) in candidates {
+        for (.., slot) in candidates {
             let keys = select_keys(&self.entries[slot], &mut budget_bytes);
             self.follow_keys(now, slot, keys);
         }

@@ -1,3 +1,4 @@
+use tercet_data::FINGERPRINT_BITS;
 use tercet_log::NodeId;
 use tercet_log::message::HotKeyList;
 
@@ -66,4 +67,31 @@ fn handoff_waits_for_slow_reads_unless_its_list_changes_as_fast() {
         let read_count = count_handoff_reads(change_count);
         assert!(expected.contains(&read_count), "{read_count} reads for {change_count} changes");
     }
+}
+
+#[test]
+fn read_replica_gets_disk_reads_and_memory_after_the_successor() {
+    let (mut scheduler, replicas) = (create_scheduler(), [1, 2, 3].map(NodeId));
+    scheduler.set_successor_ranges(vec![SlotRange::new(1, 1)]);
+    for slot in 0..2 {
+        let table = SlotTable::new(KeyHasher::new(0));
+        scheduler.retain_table(slot, replicas, table, LogPosition::default());
+        scheduler.set_goal(slot, replicas, Goal::Successor);
+        let hash_prefixes = (0..1024).map(|index| index << (FINGERPRINT_BITS - 10)).collect();
+        let list = HotKeyList { hash_prefixes, memory_bytes: 1000, ..HotKeyList::default() };
+        let entry = scheduler.entries.get_mut(slot).unwrap();
+        scheduler.hot_keys.set_list(entry, Arc::new(list));
+        scheduler.hot_keys.set_missing_prefixes(slot, entry, (0..1024).collect());
+    }
+    scheduler.start_hot_key_loads(Time(0));
+    let [load] = &scheduler.queue.start_loads(Time(0), 0)[..] else { panic!("expected one load") };
+    assert!(load.destinations.iter().all(|destination| destination.slot == 1));
+
+    let count_selected_keys = |scheduler: &mut LoadScheduler| {
+        scheduler.fit_hot_keys(MemoryStatus { limit_bytes: 3000, ..MemoryStatus::default() }, 0);
+        [0, 1].map(|slot| scheduler.entries[slot].hot_keys.selection.prefix_count)
+    };
+    assert_eq!(count_selected_keys(&mut scheduler), [512, 1024]);
+    scheduler.set_successor_ranges(vec![SlotRange::new(0, 0)]);
+    assert_eq!(count_selected_keys(&mut scheduler), [1024, 512]);
 }
