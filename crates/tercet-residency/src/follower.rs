@@ -428,9 +428,11 @@ mod tests {
     use rand::rngs::SmallRng;
     use rand::{RngExt, SeedableRng};
     use tercet_data::{End, KeyHasher, ValueView};
-    use tercet_log::{Epoch, RecordHeader};
+    use tercet_log::message::ReadIndex;
+    use tercet_log::{Epoch, RecordHeader, Time};
 
     use super::*;
+    use crate::Progress;
 
     const KEYS: [&[u8]; 3] = [b"first", b"second", b"third"];
     const LAST_LSN: Lsn = 30;
@@ -604,6 +606,40 @@ mod tests {
         };
         let actual = [take_at(1, 6), take_at(1, 5), take_at(1, 4), take_at(1, 3), take_at(2, 5)];
         assert_eq!(actual, [Ok(false), Ok(true), Ok(true), Err(Diverged), Err(Diverged)]);
+    }
+
+    #[test]
+    fn table_answers_reads_only_at_exactly_their_index() {
+        let follower = create_follower();
+        let advance_to = |lsn, record_lsns: std::ops::Range<Lsn>| {
+            let index = ReadIndex { position: make_position(lsn), time_ms: 100 + lsn };
+            let index = ProbedIndex { probe_time: Time(lsn), index, metadata_revision: 0 };
+            follower.advance_to(
+                index,
+                record_lsns.map(|lsn| make_record(1, lsn, &[])).collect(),
+                drop,
+            )
+        };
+        let get_time_ms =
+            |arrival| follower.try_lock_table().unwrap().get_read_time_ms(Time(arrival));
+        assert_eq!(advance_to(2, 1..2), Progress::Lacks { next_lsn: 2 });
+        assert_eq!(advance_to(2, 2..5), Progress::Reached);
+        assert_eq!([1, 2].map(get_time_ms), [Some(102), None]);
+
+        // Some members of this key are from LSN 4.
+        let contents = Contents::Key(KEYS[0].into(), build_key(KEYS[0], &[1]));
+        let scan_barrier = follower.begin_read(ReadScope::Slot, |_| ()).unwrap().0;
+        assert_eq!(advance_to(3, 0..0), Progress::Reached);
+        let snapshot = Snapshot { contents, min_lsn: 3, max_lsn: 4, size_bytes: 1 };
+        follower.state.lock().as_mut().unwrap().install_snapshot(snapshot);
+        assert_eq!((get_time_ms(0), advance_to(3, 0..0)), (None, Progress::Passed));
+        assert_eq!(advance_to(5, 5..6), Progress::Busy);
+        drop(scan_barrier);
+
+        let _key_barrier = follower.begin_read(ReadScope::Keys, |_| ()).unwrap().0;
+        assert_eq!(advance_to(6, 6..8), Progress::Reached);
+        follower.apply_records().unwrap();
+        assert_eq!((get_time_ms(0), advance_to(6, 0..0)), (None, Progress::Passed));
     }
 
     #[test]

@@ -193,15 +193,8 @@ const MUTATIONS: &[Mutation] = &[
         name: "read index: table at the index",
         scenario: None,
         path: "tercet-residency/src/follower/serving.rs",
-        original: "self.0.position == index.position",
-        replacement: "self.0.position >= index.position",
-    },
-    Mutation {
-        name: "read index: key of several LSNs",
-        scenario: None,
-        path: "tercet-residency/src/follower.rs",
-        original: "self.exact_lsn.max(snapshot.max_lsn)",
-        replacement: "0",
+        original: "self.position == position &&",
+        replacement: "self.position >= position &&",
     },
     Mutation {
         name: "read index: replay on a late key",

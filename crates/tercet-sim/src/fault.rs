@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tercet_cluster::{ClientCommand, Command, LeaderCommand};
+use tercet_cluster::{ClientCommand, Command, LeaderCommand, Topology};
 
-use tercet_log::SlotRange;
+use tercet_log::{NodeId, Slot, SlotRange};
 use tercet_simdisk::DiskImage;
 
 use crate::config::Machines;
@@ -104,6 +104,13 @@ const FAULT_WEIGHTS: [(Fault, usize); 23] = [
     (Fault::FalseSuspicion, 6),
     (Fault::Drain, 2),
 ];
+
+fn build_assignment(topology: &Topology, slot: Slot, node: NodeId) -> Option<Command> {
+    let mut ranges = topology.slots.iter_range(SlotRange::ALL);
+    let (range, placement) = ranges.find(|(range, _)| range.contains(slot))?;
+    let epoch = placement.assigned_owner.epoch;
+    Some(Command::Leader(LeaderCommand::Assign { range, epoch, node }))
+}
 
 impl Simulation {
     /// Injects a random subset of the faults for `duration`. Only one zone loses durable data.
@@ -281,6 +288,15 @@ impl Simulation {
         self.context.network.zone_delays[self.context.hosts[host].zone] = round_trip / 2;
     }
 
+    /// A [`Fault::FalseSuspicion`] that gives `slot` to the compute node on `host`.
+    pub fn assign_slot(&mut self, slot: Slot, host: HostId) {
+        let topology = self.topology();
+        let mut nodes = topology.compute_nodes.iter();
+        let (&node, _) = nodes.find(|(_, node)| node.address == host.to_string()).expect("a node");
+        let command = build_assignment(topology, slot, node);
+        self.controller.apply_commands(&mut self.context, Vec::from_iter(command));
+    }
+
     /// Gives the host's later processes `--trust-disk`.
     pub fn trust_disk(&mut self, host: HostId) {
         self.storage_hosts.entry(host).and_modify(|storage| storage.trusts_disk = true);
@@ -316,11 +332,9 @@ impl Simulation {
         let command = if fault == Fault::FalseSuspicion {
             let slot = self.context.choose(&self.slots);
             let nodes = Vec::from_iter(topology.compute_nodes.keys().copied());
-            let ranges = topology.slots.iter_range(SlotRange::ALL);
-            ranges.filter(|(range, _)| range.contains(slot)).last().map(|(range, placement)| {
-                let (epoch, node) = (placement.assigned_owner.epoch, self.context.choose(&nodes));
-                Command::Leader(LeaderCommand::Assign { range, epoch, node })
-            })
+            let is_placed = topology.slots.get(slot).is_some();
+            let node = is_placed.then(|| self.context.choose(&nodes));
+            node.and_then(|node| build_assignment(topology, slot, node))
         } else {
             let compute = topology
                 .compute_nodes

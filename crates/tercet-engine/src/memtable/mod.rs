@@ -199,3 +199,47 @@ impl MemtableSnapshot {
         slices.filter(|records| !records.is_empty())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+    use tercet_log::{Epoch, Record, RecordHeader, RecordKind};
+
+    use super::*;
+
+    #[test]
+    fn copies_whole_ranges_of_records_between_all_other_changes() {
+        let (mut random, mut copied_count) = (ChaCha8Rng::seed_from_u64(1), 0);
+        let (mut memtable, mut records) = (Memtable::new(0), Vec::<Bytes>::new());
+        for _ in 0..20_000 {
+            let (base_lsn, last_lsn) = (memtable.base_lsn(), records.len() as Lsn);
+            let lsn = random.random_range(base_lsn..=last_lsn);
+            match random.random_range(0..100) {
+                0 => memtable.seal(),
+                1 => _ = memtable.trim(lsn),
+                2 => {
+                    memtable.truncate(lsn);
+                    records.truncate(lsn as usize);
+                }
+                3..50 => {
+                    let (epoch, lsn, kind) = (Epoch(1), last_lsn + 1, RecordKind::Effects);
+                    let header = RecordHeader { slot: 0, epoch, lsn, kind, timestamp_ms: 0 };
+                    let record = Record::new(header, &vec![0; random.random_range(0..50)]);
+                    memtable.append(record.as_bytes(), 0);
+                    records.push(record.as_bytes().clone());
+                }
+                _ => {
+                    let (first, last) = (lsn.saturating_sub(1), lsn + random.random_range(0..9));
+                    let mut actual = vec![7];
+                    memtable.copy_records((first, last), 400, &mut actual);
+                    let expected = (records.get(first as usize..last as usize).map(<[_]>::concat))
+                        .filter(|bytes| first >= base_lsn && bytes.len() <= 400);
+                    copied_count += usize::from(expected.is_some());
+                    assert_eq!(actual[1..], expected.unwrap_or_default());
+                }
+            }
+        }
+        assert!(copied_count > 5000, "only {copied_count} ranges were copied");
+    }
+}

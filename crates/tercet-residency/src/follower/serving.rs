@@ -92,18 +92,23 @@ impl TableGuard<'_> {
     }
 
     /// The time for expiry with which the table may answer a read that arrived before `arrival` (I13).
-    /// A table past its index may show a write that the owner still hides.
     #[inline]
     pub fn get_read_time_ms(&self, arrival: Time) -> Option<u64> {
         let ProbedIndex { probe_time, index, .. } = self.0.read_index?;
-        let is_at_index = self.0.position == index.position;
-        let is_exact = self.0.position.lsn >= self.0.exact_lsn;
-        (arrival < probe_time && is_at_index && is_exact).then_some(index.time_ms)
+        (arrival < probe_time && self.0.is_at(index.position)).then_some(index.time_ms)
     }
 
     #[inline]
     pub fn get_table(&mut self) -> &mut SlotTable {
         &mut self.0.table
+    }
+}
+
+impl State {
+    /// A table past a read index, or with a key from after it, may show a write that the owner hides.
+    #[inline]
+    fn is_at(&self, position: LogPosition) -> bool {
+        self.position == position && self.exact_lsn <= position.lsn
     }
 }
 
@@ -184,12 +189,12 @@ impl Follower {
         }
         state.table.take_garbage().map(drop_garbage);
         match state.position.lsn.cmp(&position.lsn) {
-            Ordering::Less => Progress::Busy,
-            Ordering::Equal if state.position != position => Progress::Unusable,
-            Ordering::Equal if state.exact_lsn <= position.lsn => {
+            _ if state.is_at(position) => {
                 state.read_index = Some(index);
                 Progress::Reached
             }
+            Ordering::Less => Progress::Busy,
+            Ordering::Equal if state.position != position => Progress::Unusable,
             _ => Progress::Passed,
         }
     }

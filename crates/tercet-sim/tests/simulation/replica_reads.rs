@@ -1,5 +1,6 @@
 //! Reads at followers. The checker panics if one shows less or more than an owner could have.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use rand::SeedableRng;
@@ -106,20 +107,25 @@ fn paused_follower_delays_no_write_and_sees_all_of_them_afterwards() {
 /// the records that the claimant has adopted and committed.
 #[test]
 fn follower_shows_no_adopted_record_while_the_old_owner_hides_it() {
+    let passed_count = Cell::new(0);
     run_script(|cluster, owner, follower| {
         cluster.inject_fault(0, Fault::OneWayPartition { receiver: follower }, FOREVER);
         cluster.inject_fault(0, Fault::OneWayPartition { receiver: owner }, FOREVER);
         for replica in (1..=3).filter(|&replica| replica != owner - 3) {
             cluster.inject_fault(replica, Fault::OneWayPartition { receiver: owner }, FOREVER);
         }
+        let claimant = 4 + 5 + 6 - owner - follower;
+        cluster.inject_fault(claimant, Fault::OneWayPartition { receiver: owner - 3 }, FOREVER);
         assert!(cluster.execute_write(owner, SLOT));
-        cluster.inject_fault(owner, Fault::FalseSuspicion, Duration::ZERO);
-        for _ in 0..300 {
+        cluster.run_for(5 * MILLISECOND);
+        cluster.assign_slot(SLOT, claimant);
+        while cluster.can_serve_read(owner, SLOT) {
             execute_read(cluster, follower, 201 * MILLISECOND);
             cluster.run_for(MILLISECOND);
         }
-        assert_ne!(cluster.find_owner(SLOT), Some(owner));
+        passed_count.set(passed_count.get() + cluster.get_statistics().passed_read_indexes);
     });
+    assert!(passed_count.get() > 0, "no table has received an adopted record in time");
 }
 
 #[test]
