@@ -24,6 +24,9 @@ const MAX_LATENCY_RATIO: f64 = 1.15;
 /// needs more room for noise.
 const ALLOWANCES: [Duration; 3] =
     [Duration::from_micros(250), Duration::from_micros(250), Duration::from_millis(5)];
+/// It may also exceed them by this multiple of their jitter. Otherwise one of the three is too high
+/// in most samples of a noisy network, and the rate stays at its minimum (`journal/full-size.md`).
+const JITTER_MULTIPLE: u32 = 2;
 /// Samples at the minimum rate after which the queues that loading has built are gone.
 const DRAIN_SAMPLE_COUNT: u32 = 1;
 /// Loading pauses this often, because a base from a time of overload would allow too much.
@@ -57,6 +60,32 @@ pub struct LatencySample {
     pub commit: Option<Duration>,
     pub fetch: Option<Duration>,
     pub lease_renewal: Option<Duration>,
+}
+
+/// A latency's recent values while loading was idle or at its minimum.
+#[derive(Clone, Copy, Debug)]
+struct BaseLatency {
+    mean: Duration,
+    /// The mean difference between consecutive samples, in which a lasting change counts once.
+    jitter: Duration,
+    last_sample: Duration,
+}
+
+impl BaseLatency {
+    fn new(sample: Duration) -> Self {
+        Self { mean: sample, jitter: Duration::ZERO, last_sample: sample }
+    }
+
+    fn compute_threshold(&self, allowance: Duration) -> Duration {
+        self.mean.mul_f64(MAX_LATENCY_RATIO) + allowance.max(self.jitter * JITTER_MULTIPLE)
+    }
+
+    /// One outlier changes neither figure by much.
+    fn add_sample(&mut self, sample: Duration, threshold: Duration) {
+        let difference = sample.abs_diff(std::mem::replace(&mut self.last_sample, sample));
+        self.jitter = (self.jitter * 7 + difference.min(self.mean)) / 8;
+        self.mean = (self.mean * 3 + sample.min(threshold.div_f64(MIN_FACTOR))) / 4;
+    }
 }
 
 #[derive(Debug)]
@@ -93,8 +122,7 @@ pub struct Pacer {
     /// `--max-load-rate`.
     background_limit: Bucket,
     background: Bucket,
-    /// Each latency's recent value while loading was idle or at its minimum.
-    base_latencies: [Option<Duration>; 3],
+    base_latencies: [Option<BaseLatency>; 3],
     min_rate_sample_count: u32,
     base_time: Time,
     /// The rate to return to after the current probe.
@@ -183,11 +211,11 @@ impl Pacer {
             self.base_latencies.iter_mut().zip(latencies).zip(ALLOWANCES)
         {
             let Some(latency) = latency else { continue };
-            let base = base.get_or_insert(latency);
-            let threshold = base.mul_f64(MAX_LATENCY_RATIO) + allowance;
+            let base = base.get_or_insert(BaseLatency::new(latency));
+            let threshold = base.compute_threshold(allowance);
             factor = threshold.div_duration_f64(latency).powf(GAIN).clamp(MIN_FACTOR, factor);
             if is_base {
-                *base = (*base * 3 + latency.min(threshold.div_f64(MIN_FACTOR))) / 4;
+                base.add_sample(latency, threshold);
             }
         }
         let old_rate = self.background.rate;
@@ -215,6 +243,9 @@ impl Pacer {
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
 
     const STEP: Duration = Duration::from_millis(1);
@@ -285,6 +316,35 @@ mod tests {
             assert!(rate > 0.7 * capacity, "{rate} of {capacity} bytes per second");
             assert!(queue_ms < 2.5e9 / capacity, "{queue_ms} ms at {capacity} bytes per second");
         }
+    }
+
+    /// Returns the mean rate of a load that delays nothing, while each latency varies by up to
+    /// `max_deviation` of its mean.
+    fn simulate_jitter(max_deviation: f64) -> f64 {
+        let (mut pacer, mut random) =
+            (Pacer::new(200_000_000, u64::MAX, Time(0)), SmallRng::seed_from_u64(1));
+        let mut total_bytes = 0;
+        for step in 1..=60_000 {
+            let now = Time(0) + STEP * step;
+            while pacer.try_grant(now, Priority::OwnedScan).is_ok() {
+                pacer.settle_grants(now, Priority::OwnedScan, 1, READ_RESPONSE_BYTES);
+                total_bytes += READ_RESPONSE_BYTES;
+            }
+            if step % 100 == 0 {
+                let [commit, fetch, lease_renewal] = [7, 10, 4].map(|mean_ms| {
+                    let factor = 1.0 + random.random_range(-max_deviation..=max_deviation);
+                    Some(Duration::from_millis(mean_ms).mul_f64(factor))
+                });
+                pacer.adapt_rate(now, LatencySample { commit, fetch, lease_renewal });
+            }
+        }
+        total_bytes as f64 / 60.0
+    }
+
+    #[test]
+    fn jitter_does_not_keep_the_rate_low() {
+        let [quiet_rate, rate] = [0.0, 0.5].map(simulate_jitter);
+        assert!(rate > 0.7 * quiet_rate, "{rate} against {quiet_rate} bytes per second");
     }
 
     #[test]

@@ -10,6 +10,10 @@ use crate::{NodeId, QUORUM_SIZE, Time};
 
 /// The mean interval between rounds while reads keep arriving.
 pub const CONFIRMATION_INTERVAL: Duration = Duration::from_micros(200);
+/// On a slow network the interval grows to this fraction of the shortest round trip, up to
+/// [`MAX_LEAD`]. More rounds would save little of a read's time, and add to the packets
+/// that delay it.
+const ROUNDS_PER_ROUND_TRIP: u32 = 4;
 /// Rounds may be this far ahead of the pace, so that occasional reads do not wait for it.
 const MAX_PACE_ADVANCE: Duration = CONFIRMATION_INTERVAL.saturating_mul(2);
 /// A longer difference between round trips may be that of one late answer.
@@ -81,7 +85,10 @@ impl LeaseHolder {
             let next_poll_time = Some(self.get_earliest_round_time());
             return ConfirmationRound { targets: Vec::new(), next_poll_time };
         }
-        self.pace_time = self.pace_time.max(now) + CONFIRMATION_INTERVAL;
+        let round_trips = self.grantors.values().map(|grantor| grantor.round_trip);
+        let interval = round_trips.filter(|time| !time.is_zero()).min().unwrap_or_default()
+            / ROUNDS_PER_ROUND_TRIP;
+        self.pace_time = self.pace_time.max(now) + interval.clamp(CONFIRMATION_INTERVAL, MAX_LEAD);
         round
     }
 

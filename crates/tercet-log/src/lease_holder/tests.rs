@@ -295,6 +295,28 @@ fn writes_share_fewer_renewals_and_delay_no_read() {
 }
 
 #[test]
+fn slow_network_gets_four_rounds_in_each_round_trip() {
+    let mut owner = Owner::new(ReadMode::Quorum, None);
+    for node in NODES {
+        let grant = owner.request_grant(node, 50_000);
+        owner.receive_grant(node, &grant, 54_000);
+    }
+    let (mut grants, mut round_count) = (BTreeMap::new(), 0);
+    for time in (100_000..140_000).step_by(10) {
+        for ((_, node), grant) in grants.extract_if(..=(time, NODES[2]), |_, _| true) {
+            owner.receive_grant(node, &grant, time);
+        }
+        owner.holder.request_confirmation(owner.id, make_time(time - 1));
+        let targets = owner.holder.poll_confirmation_round(make_time(time)).targets;
+        round_count += u32::from(!targets.is_empty());
+        for (node, _) in targets {
+            grants.insert((time + 4000, node), owner.request_grant(node, time));
+        }
+    }
+    assert!((40..44).contains(&round_count), "{round_count} rounds");
+}
+
+#[test]
 fn rounds_keep_their_pace_however_often_reads_arrive() {
     let mut owner = Owner::start_renewing(ZONE_MODE);
     let mut round_count = 0;

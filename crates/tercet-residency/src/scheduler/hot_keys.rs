@@ -82,6 +82,8 @@ pub(super) struct HotKeyPlanner {
     /// Includes the slots that have missing prefixes.
     missing_slots: BTreeSet<(Priority, Option<Purpose>, Slot)>,
     load_counts: BTreeMap<Priority, usize>,
+    /// Where the last load began in `missing_slots`, as a fraction of them.
+    load_phase: f64,
     pub warm_ups: WarmUps,
     /// `None` while a sweep runs.
     sweep_time: Option<Time>,
@@ -100,6 +102,7 @@ impl HotKeyPlanner {
             step_counts: [FRACTION_STEP_COUNT; 3],
             missing_slots: BTreeSet::new(),
             load_counts: BTreeMap::new(),
+            load_phase: 0.0,
             warm_ups: WarmUps::default(),
             sweep_time: Some(Time(0)),
             sweep_count: 0,
@@ -236,13 +239,11 @@ impl LoadScheduler {
         for priority in
             [Priority::OwnedHotKeys, Priority::HandoffHotKeys, Priority::SuccessorHotKeys]
         {
-            let is_awaited = priority != Priority::SuccessorHotKeys;
-            let max_load_count = if is_awaited { self.config.stream_count } else { 1 };
             while self
                 .hot_keys
                 .load_counts
                 .get(&priority)
-                .is_none_or(|&count| count < max_load_count)
+                .is_none_or(|&count| count < self.config.stream_count)
                 && let Some((destinations, prefixes)) = self.take_missing_prefixes(priority)
             {
                 self.push_load(now, Load::new(Work::HotKeys(prefixes), destinations, priority));
@@ -253,12 +254,20 @@ impl LoadScheduler {
         }
     }
 
+    /// A replica reads the keys of one load in sequence, so the loads start at scattered slots, which
+    /// divides them among the replica sets.
     fn take_missing_prefixes(&mut self, priority: Priority) -> Option<(Destinations, Vec<u32>)> {
         let (mut destinations, mut prefixes, mut replicas) = (Vec::new(), Vec::new(), None);
-        let slots = &mut self.hot_keys.missing_slots;
+        let HotKeyPlanner { missing_slots: slots, load_phase, .. } = &mut self.hot_keys;
+        let &first_key =
+            slots.range((priority, None, 0)..).next().filter(|key| key.0 == priority)?;
+        let last_key = (priority, first_key.1, Slot::MAX);
+        *load_phase = (*load_phase + std::f64::consts::GOLDEN_RATIO).fract();
+        let start_index = *load_phase * slots.range(first_key..=last_key).count() as f64;
+        let &start_key = slots.range(first_key..).nth(start_index as usize)?;
         while prefixes.len() < MAX_PREFIXES_PER_LOAD
             && let Some(&key @ (.., slot)) =
-                slots.range((priority, None, 0)..).next().filter(|key| key.0 == priority)
+                slots.range(start_key..=last_key).chain(slots.range(first_key..start_key)).next()
         {
             let Some(entry) = self.entries.get_mut(slot).filter(|entry| {
                 !entry.hot_keys.missing_prefixes.is_empty()

@@ -84,8 +84,9 @@ fn read_replica_gets_disk_reads_and_memory_after_the_successor() {
         scheduler.hot_keys.set_missing_prefixes(slot, entry, (0..1024).collect());
     }
     scheduler.start_hot_key_loads(Time(0));
-    let [load] = &scheduler.queue.start_loads(Time(0), 0)[..] else { panic!("expected one load") };
-    assert!(load.destinations.iter().all(|destination| destination.slot == 1));
+    let loads = scheduler.queue.start_loads(Time(0), 0);
+    let mut destinations = loads.iter().flat_map(|load| &load.destinations);
+    assert!(loads.len() == 2 && destinations.all(|destination| destination.slot == 1));
 
     let count_selected_keys = |scheduler: &mut LoadScheduler| {
         scheduler.fit_hot_keys(MemoryStatus { limit_bytes: 3000, ..MemoryStatus::default() }, 0);
@@ -94,4 +95,20 @@ fn read_replica_gets_disk_reads_and_memory_after_the_successor() {
     assert_eq!(count_selected_keys(&mut scheduler), [512, 1024]);
     scheduler.set_successor_ranges(vec![SlotRange::new(0, 0)]);
     assert_eq!(count_selected_keys(&mut scheduler), [1024, 512]);
+}
+
+#[test]
+fn successor_reads_hot_keys_from_several_replica_sets_at_once() {
+    let mut scheduler = create_scheduler();
+    for slot in 0..10 {
+        let replicas = [1, 2, 3].map(|id| NodeId(id + u32::from(slot) / 5 * 3));
+        let table = SlotTable::new(KeyHasher::new(0));
+        scheduler.retain_table(slot, replicas, table, LogPosition::default());
+        scheduler.set_goal(slot, replicas, Goal::Successor);
+        set_hot_keys(&mut scheduler, slot, 1000, 1000);
+    }
+    scheduler.start_hot_key_loads(Time(0));
+    let loads = scheduler.queue.start_loads(Time(0), 0);
+    let set_indexes = loads.iter().map(|load| load.destinations[0].slot / 5);
+    assert_eq!(BTreeSet::from_iter(set_indexes), BTreeSet::from([0, 1]));
 }
