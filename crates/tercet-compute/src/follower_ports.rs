@@ -69,7 +69,6 @@ impl FollowerPorts {
     }
 
     /// Whether clients should read on the local port `number`. Otherwise their map is outdated.
-    #[allow(dead_code, reason = "the read path is not connected yet")]
     pub fn is_listed(&self, number: u16) -> bool {
         self.find_port(number).is_some_and(|port| port.is_listed.load(Relaxed))
     }
@@ -126,7 +125,6 @@ impl FollowerPorts {
     }
 
     /// `latency` lasts from the arrival of a replica read until its reply.
-    #[allow(dead_code, reason = "the read path is not connected yet")]
     pub fn record_read_latency(&self, latency: Duration) {
         let latency_ns = latency.as_nanos() as u64;
         // A write would take the cache line from every event loop.

@@ -18,6 +18,7 @@ fn golden_compute() {
         .add_message::<FeedRequest>("slots of a feed")
         .add_message::<ShardMessage>("shard message")
         .add_message::<crate::keyspace_calls::KeyspaceCall>("keyspace call")
+        .add_message::<Vec<crate::node::used_keys::UsedKeys>>("keys that a follower has read")
         .add_stored::<StoredUsers>("users")
         .add_stored::<std::collections::BTreeMap<String, String>>("settings")
         .add_stored::<Vec<(tercet_log::SlotRange, u32)>>("slot history")

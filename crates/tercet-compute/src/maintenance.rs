@@ -71,6 +71,7 @@ pub(crate) fn spawn_tasks(
     spawn_local(accept_peers(node, bus_listener, event_loops.clone()));
     spawn_local(client_listener.run(worker, event_loops, isolation_sender.subscribe()));
     spawn_local(detect_isolation(node, isolation_sender));
+    node.ownership.residency.loader_runtime.spawn(node.report_used_keys());
     spawn_local(expire_keys(worker));
     spawn_local(measure_command_rate(node));
     spawn_local(trim_slots(node));

@@ -17,7 +17,6 @@ pub(crate) struct ReadIndexes {
 impl ReadIndexes {
     /// Wakes `waker` when a read that arrived before `arrival` should try the slot's table again, or
     /// repeat this call to get its error. With `Waker::noop` it only starts the probe.
-    #[expect(dead_code)]
     pub fn request_index(
         &self,
         slot: Slot,

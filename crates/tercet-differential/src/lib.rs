@@ -13,7 +13,8 @@ use std::collections::BTreeSet;
 
 pub use request::{Command, Mode, Request};
 pub use server::{
-    Batch, ClusterServer, Event, InProcessServer, Reference, ReferenceProgram, Server,
+    Batch, ClusterServer, Event, InProcessServer, Reference, ReferenceProgram, ReplicaServer,
+    Server,
 };
 
 use crate::session::Session;

@@ -3,7 +3,9 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use tercet_differential::{ClusterServer, InProcessServer, Settings, run_comparison};
+use tercet_differential::{
+    ClusterServer, InProcessServer, ReplicaServer, Settings, run_comparison,
+};
 
 /// Compares Tercet with Redis or Valkey on seeded random commands.
 #[derive(Parser)]
@@ -11,14 +13,19 @@ struct Arguments {
     /// Runs the command handlers in this process instead of starting a cluster.
     #[arg(long)]
     in_process: bool,
+    /// Sends each read to a read replica in another zone than its owner's.
+    #[arg(long, conflicts_with = "in_process")]
+    read_replicas: bool,
     #[command(flatten)]
     settings: Settings,
 }
 
 fn main() -> ExitCode {
-    let Arguments { in_process, settings } = Arguments::parse();
+    let Arguments { in_process, read_replicas, settings } = Arguments::parse();
     let report = if in_process {
         run_comparison(&mut InProcessServer::default(), settings)
+    } else if read_replicas {
+        run_comparison(&mut ReplicaServer::start(), settings)
     } else {
         run_comparison(&mut ClusterServer::start(), settings)
     };

@@ -55,6 +55,8 @@ pub enum Service {
     DiskTrust,
     /// A follower asks an owner for read indexes. Since cluster version 6.
     ReadIndex,
+    /// A follower tells an owner which keys it has read. Since cluster version 6.
+    UsedKeys,
 }
 
 /// The caller's description of itself. It is not authenticated. An admin command has an empty

@@ -32,6 +32,8 @@ pub enum WaitReason {
     /// Fewer than two zones of storage are reachable.
     Quorum,
     Lease,
+    /// A follower must learn how far the owner has committed.
+    ReadIndex,
     /// Another command, transaction or script holds a slot.
     SlotLock,
     /// The slot has too many uncommitted writes.

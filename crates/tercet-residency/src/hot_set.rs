@@ -132,7 +132,8 @@ mod tests {
     ) -> Vec<u32> {
         let mut builder = HotSetBuilder::new(old_prefixes.len());
         for (index, (idle_seconds, is_reused)) in (0..).zip(uses) {
-            let key_use = KeyUse { key: b"", memory_bytes: 1, idle_seconds, is_reused };
+            let key_use =
+                KeyUse { key: b"", memory_bytes: 1, idle_seconds, is_used: true, is_reused };
             builder.add_key(0, old_prefixes, key_use, || index);
             builder.limit_candidates();
         }
@@ -195,7 +196,8 @@ mod tests {
         for (index, (memory_bytes, idle_seconds)) in
             (0..).zip([(40_000, 0), (20_000, 10), (300, 30), (4000, 30), (20_000, 300)])
         {
-            let key_use = KeyUse { key: b"", memory_bytes, idle_seconds, is_reused: true };
+            let key_use =
+                KeyUse { key: b"", memory_bytes, idle_seconds, is_used: true, is_reused: true };
             builder.add_key(0, &[0, 1, 2, 3, 4], key_use, || index);
         }
         assert_eq!(builder.finish(45_000)[&0].hash_prefixes, [1, 2, 3]);
@@ -205,7 +207,13 @@ mod tests {
     fn equally_idle_keys_are_selected_from_all_slots() {
         let mut builder = HotSetBuilder::new(0);
         for index in 0..2560 {
-            let key_use = KeyUse { key: b"", memory_bytes: 1, idle_seconds: 0, is_reused: true };
+            let key_use = KeyUse {
+                key: b"",
+                memory_bytes: 1,
+                idle_seconds: 0,
+                is_used: true,
+                is_reused: true,
+            };
             builder.add_key((index / 256) as Slot, &[], key_use, || index);
         }
         let lengths = builder.finish(1280).into_values().map(|list| list.hash_prefixes.len());

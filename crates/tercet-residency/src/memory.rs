@@ -50,6 +50,11 @@ impl MemoryStatus {
                 && key_bytes <= self.limit_bytes / 2
     }
 
+    /// Whether a small key can be added to a followed table.
+    pub fn can_follow_key(&self) -> bool {
+        self.followed_bytes < self.get_followed_budget(0)
+    }
+
     pub(crate) fn get_demand_budget(&self) -> u64 {
         self.limit_bytes / DEMAND_BUDGET_DIVISOR
     }

@@ -125,7 +125,10 @@ impl ServerContext<'_> {
             }
             _ => self.execute_without_slot(spec, arguments).await.map(|()| None),
         };
-        if self.session.awaited_reply_bytes.is_some() || self.execution.keys_for_restart.is_some() {
+        if self.session.awaited_reply_bytes.is_some()
+            || self.execution.keys_for_restart.is_some()
+            || self.session.find_replica_script().is_some_and(|script| script.obstacle.is_some())
+        {
             return None;
         }
         let block_request = result.unwrap_or_else(|error| {

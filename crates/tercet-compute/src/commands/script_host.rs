@@ -123,6 +123,7 @@ impl<'a> Host<'a> {
         let slot = spec.get_slot(arguments).map_err(|_| OTHER_NODE)?;
         match (slot, self.execution.get_slot()) {
             (None, _) => return Ok(()),
+            _ if self.session.find_replica_script().is_some() => return Ok(()),
             (slot, locked_slot) if slot == locked_slot => {}
             (Some(slot), _) if node.find_redirect(slot).is_some() => return Err(OTHER_NODE.into()),
             // Redis lets such a script use every slot of its node.
@@ -250,6 +251,11 @@ impl ScriptHost for Host<'_> {
                 return Err(self.abort_script(error));
             }
             error.write_to(reply);
+        } else if self.session.find_replica_script().is_some() {
+            if !self.session.try_execute_replica_call((spec, arguments), reply) {
+                // The script is dispatched again, so no client gets this error.
+                return Err(self.abort_script(CommandError::NotResident));
+            }
         } else {
             self.run_with_context(reply, async |context| {
                 context.execute_command(spec, arguments).await

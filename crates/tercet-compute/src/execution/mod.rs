@@ -1,6 +1,7 @@
 //! Turns the commands executed under one slot lock into one log record (I2).
 
 mod offload;
+mod replica;
 mod residency;
 mod waiter;
 
@@ -18,6 +19,7 @@ use tercet_log::writer::COMMIT_TIMEOUT;
 use tercet_log::{Record, RecordKind, Slot};
 use tercet_resp::ReplyWriter;
 
+pub(crate) use self::replica::{ReplicaExecution, ReplicaView, find_missing_keys};
 pub(crate) use self::residency::{MissingKeys, prefetch_requests};
 pub(crate) use self::waiter::check_waiter_requirements;
 use crate::clients::ClientId;

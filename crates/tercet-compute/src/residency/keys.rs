@@ -37,7 +37,7 @@ const MAX_INLINE_BUILD_BYTES: usize = 64 << 10;
 const SCRIPT_LOAD_TIMEOUT: Duration = Duration::from_secs(60);
 const SCRIPT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-enum FetchedKey {
+pub(super) enum FetchedKey {
     Small(LoadedKey),
     Large { estimated_bytes: u64 },
 }
@@ -424,11 +424,15 @@ fn ignore_fence(result: Result<(), FetchError>) -> Result<(), FetchError> {
     if result == Err(FetchError::Fenced) { Ok(()) } else { result }
 }
 
-fn make_operation(target: ReadTarget, key: Bytes, member_range: HashRange) -> ReadOperation {
+pub(super) fn make_operation(
+    target: ReadTarget,
+    key: Bytes,
+    member_range: HashRange,
+) -> ReadOperation {
     ReadOperation::Fetch { target, key, member_range, max_key_bytes: Some(LARGE_KEY_BYTES) }
 }
 
-async fn build_key(
+pub(super) async fn build_key(
     slot: Slot,
     response: FetchResult,
     member_range: HashRange,

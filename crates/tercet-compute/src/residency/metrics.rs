@@ -14,6 +14,7 @@ pub(super) struct Metrics {
     /// The sum and the count since the last [`Self::take_mean_fetch_latency`].
     recent_fetches: Mutex<(Duration, u32)>,
     pub overloaded_fetches: Counter,
+    pub replica_fetches: Counter,
     pub loaded_bytes: Counter,
     pub evicted_bytes: Counter,
     pub loading_slots: Gauge,
@@ -30,8 +31,9 @@ impl Metrics {
         let fetch_duration = Histogram::new(exponential_buckets(0.000_187_5, 2.0, 14));
         let help = "Time to fetch a key or member from storage";
         registry.register("fetch_duration_seconds", help, fetch_duration.clone());
-        let [overloaded_fetches, loaded_bytes, evicted_bytes] = [
+        let [overloaded_fetches, replica_fetches, loaded_bytes, evicted_bytes] = [
             ("overloaded_fetches", "Fetches refused because every replica's disk was overloaded"),
+            ("replica_fetches", "Fetches of keys that replica reads have missed"),
             ("loaded_bytes", "Bytes of slots and large keys loaded from storage"),
             ("evicted_bytes", "Bytes of values evicted from memory"),
         ]
@@ -72,6 +74,7 @@ impl Metrics {
             fetch_duration,
             recent_fetches: Mutex::default(),
             overloaded_fetches,
+            replica_fetches,
             loaded_bytes,
             evicted_bytes,
             loading_slots,

@@ -14,6 +14,7 @@ mod oversized_keys;
 mod range_reader;
 mod reader;
 mod reloads;
+mod replica_fetch;
 mod working_memory;
 
 use std::cell::OnceCell;
@@ -52,6 +53,8 @@ use self::oversized_keys::{SearchedHashes, UnloadableKeys};
 pub(crate) use self::range_reader::{NameRead, Retention};
 use self::reader::{ReadStream, StorageReader};
 use self::reloads::RecentLoads;
+pub(crate) use self::replica_fetch::ReplicaFetchStatus;
+use self::replica_fetch::ReplicaFetches;
 pub(crate) use self::working_memory::Reservation;
 use crate::config::ComputeConfig;
 use crate::event_loops::EventLoops;
@@ -66,13 +69,11 @@ const MAX_DEFAULT_THREAD_COUNT: usize = 4;
 /// Two per replica, so that the link stays busy while a stream connects or waits for the disk.
 const MIN_STREAM_COUNT: usize = 6;
 
-/// A command needs a large key.
-pub(crate) struct KeyDemand {
-    pub slot: Slot,
-    pub key: Bytes,
-    pub estimated_bytes: u64,
-    /// Dropped when the load has ended.
-    pub waiter: oneshot::Sender<()>,
+pub(crate) enum KeyDemand {
+    /// A command needs the key. `waiter` is dropped when the load has ended.
+    LargeKey { slot: Slot, key: Bytes, estimated_bytes: u64, waiter: oneshot::Sender<()> },
+    /// Followers read the keys with these hash prefixes.
+    HotKeys { slot: Slot, prefixes: Vec<u32> },
 }
 
 pub struct ResidencyManager {
@@ -85,6 +86,7 @@ pub struct ResidencyManager {
     /// The estimated size of the demanded keys that are loading or queued.
     pub(crate) demanded_bytes: AtomicU64,
     recent_loads: RecentLoads,
+    replica_fetches: ReplicaFetches,
     fragment_reads: Mutex<FragmentReads>,
     hash_read_permits: Semaphore,
     unloadable_keys: Mutex<UnloadableKeys>,
@@ -92,7 +94,7 @@ pub struct ResidencyManager {
     /// The owned slots whose first loading has not finished.
     loading_slots: RwLock<BTreeSet<Slot>>,
     status: Mutex<LoadStatus>,
-    loader_runtime: Handle,
+    pub(crate) loader_runtime: Handle,
     /// Has its own thread, so that a claim's catch-up does not queue behind bulk loading.
     follower_runtime: Handle,
     max_total_load_rate: u64,
@@ -144,6 +146,7 @@ impl ResidencyManager {
             demands,
             demanded_bytes: AtomicU64::new(0),
             recent_loads: RecentLoads::default(),
+            replica_fetches: ReplicaFetches::default(),
             fragment_reads: Mutex::default(),
             hash_read_permits: Semaphore::new(MAX_HASH_READ_COUNT),
             unloadable_keys: Mutex::default(),
@@ -223,9 +226,15 @@ impl ResidencyManager {
     ) -> oneshot::Receiver<()> {
         let (key, (waiter, end)) = (Bytes::copy_from_slice(key), oneshot::channel());
         if self.check_loadable(slot, &key).is_ok() {
-            _ = self.demands.send(KeyDemand { slot, key, estimated_bytes, waiter });
+            _ = self.demands.send(KeyDemand::LargeKey { slot, key, estimated_bytes, waiter });
         }
         end
+    }
+
+    pub(crate) fn demand_hot_keys(&self, slot: Slot, prefixes: Vec<u32>) {
+        if !prefixes.is_empty() {
+            _ = self.demands.send(KeyDemand::HotKeys { slot, prefixes });
+        }
     }
 
     pub(crate) fn spawn_load(self: &Arc<Self>, load: Load, loads: &mut JoinSet<Outcome>) {

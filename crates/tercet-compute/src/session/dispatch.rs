@@ -9,7 +9,7 @@ use tercet_commands::{
     CommandError, CommandFlags, CommandResult, CommandSpec, Handler, Refusal, ServerCommand,
     find_command, resolve_command,
 };
-use tercet_log::Slot;
+use tercet_log::{Slot, Time};
 use tercet_pipeline::{Outcome, Route, WaitReason};
 use tercet_resp::Protocol;
 
@@ -33,6 +33,8 @@ pub(super) enum Dispatch {
     FetchPending(Rc<KeyFetch>),
     /// The request's slot has moved, and it may be forwarded.
     Moved(&'static CommandSpec),
+    /// The request came to a follower's port, and the owner must answer it.
+    ReplicaFallback(&'static CommandSpec),
     Operation(OwnedCommand),
 }
 
@@ -51,6 +53,10 @@ pub(super) struct Batch {
     pub max_cost: usize,
     /// The next request has waited for a fetch. If it still lacks a key, it becomes an operation.
     pub has_fetched: bool,
+    /// The length of all input that the connection has received, unless the request is delegated.
+    pub received_length: Option<u64>,
+    /// The arrival of the last replica read that the batch has answered or given up.
+    pub replica_arrival: Option<Time>,
 }
 
 impl Batch {
@@ -111,6 +117,12 @@ impl Batch {
             return Ok(Dispatch::Wait(WaitReason::Retry));
         }
         replies.order.start_request(state.pipeline.get_history(state.client.get_profile()));
+        if state.replica.is_some()
+            && let Some(dispatch) =
+                self.try_dispatch_on_replica(state, replies, (spec, slot), arguments, later_input)
+        {
+            return Ok(dispatch);
+        }
         match (spec.handler, slot) {
             (Handler::Server(Multi), _)
                 if state.transaction.is_none() && self.can_execute_inline(state, false) =>

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use ahash::HashMap;
+use tercet_cluster::Topology;
 use tercet_commands::{
     CommandError, CommandFlags, CommandSpec, Handler, MAX_INLINE_COST, ServerCommand,
     resolve_command,
@@ -14,6 +15,8 @@ use tercet_resp::{Protocol, RequestParser, encode_request};
 use super::forwarded_pipeline::ForwardedPipeline;
 use super::forwarded_scripts::{copy_source, has_digest, has_source};
 use super::refusals::is_exec;
+use super::replica_read::covers_primary;
+use super::reroute::Reroute;
 use super::{BatchEnd, Session, SessionState};
 use crate::acl::User;
 use crate::clients::Client;
@@ -21,6 +24,7 @@ use crate::execution::make_unserved_error;
 use crate::forwarding::Request;
 use crate::replication::{ClockReading, read_time};
 use crate::slots::Access;
+use crate::statistics::Total;
 
 /// Bounds the time that parsing ahead takes.
 const MAX_COMMAND_COUNT: usize = 1024;
@@ -202,6 +206,16 @@ impl SessionState {
         }
         drop(may_forward);
         requests.truncate(1 + requests.iter().rposition(|request| request.0 != own_id)?);
+        Some(self.build_pipeline(topology, requests, input))
+    }
+
+    /// `requests` has the owner, specification, slot and length of the leading requests of `input`.
+    fn build_pipeline(
+        &self,
+        topology: Arc<Topology>,
+        requests: Vec<(NodeId, &CommandSpec, Slot, usize)>,
+        input: &[u8],
+    ) -> Decision {
         let (mut pipeline, mut offset) = (ForwardedPipeline::new(topology), 0);
         let mut size_bytes = 0;
         for (owner, spec, slot, length) in requests {
@@ -217,7 +231,49 @@ impl SessionState {
             pipeline.add_command(owner, slot, is_write, 1, script).extend_from_slice(encoded);
             offset += length;
         }
-        Some(Decision::Forward(pipeline, offset))
+        Decision::Forward(pipeline, offset)
+    }
+
+    /// For a request to a follower's port. The reads behind it go with it, since they would need new
+    /// read indexes. No library minds, because a read may be repeated.
+    fn collect_replica_reads(
+        &mut self,
+        spec: &'static CommandSpec,
+        input: &[u8],
+        length: usize,
+    ) -> Decision {
+        if self.transaction.is_some() {
+            return self.take_transaction_pipeline(length, &[]);
+        }
+        let (node, topology) = (self.node, self.node.controller.get_topology());
+        if covers_primary(spec) {
+            let primary = node.find_primary(self.client.endpoints.role);
+            let ranges = topology.get_advertised_ranges();
+            return match ranges.iter().find(|range| range.1 == primary) {
+                // The slot only gives a failure its cause.
+                Some((range, _)) => {
+                    self.build_pipeline(topology, vec![(primary, spec, range.first, length)], input)
+                }
+                None => Decision::Redirect("the primary of this replica has no slots".into()),
+            };
+        }
+        let (_, first_slot, _) = iter_requests(input).next().expect("the request has a slot");
+        let reads =
+            iter_requests(&input[..input.len().min(MAX_INLINE_COST)]).take(MAX_COMMAND_COUNT);
+        let reads = reads.enumerate().map_while(|(index, (spec, slot, length))| {
+            let is_read = spec.is_pure_read()
+                && matches!(spec.handler, Handler::Data(_))
+                && !spec.flags.contains(CommandFlags::BLOCKING)
+                && !self.pipeline.is_refused(SlotScope::One(slot))
+                && node.ownership.residency.find_follower(slot).is_some();
+            let owner =
+                node.find_owner(&topology, slot).filter(|&id| id != node.ownership.node_id)?;
+            (index == 0 || is_read).then_some((owner, spec, slot, length))
+        });
+        match Vec::from_iter(reads) {
+            reads if reads.is_empty() => Decision::Redirect(self.redirect_slot(first_slot)),
+            reads => self.build_pipeline(topology, reads, input),
+        }
     }
 
     fn take_transaction_pipeline(&mut self, request_length: usize, later_input: &[u8]) -> Decision {
@@ -252,14 +308,52 @@ impl Session {
         request_length: usize,
         is_first: bool,
     ) -> usize {
-        let mut state = self.state.take().expect("no operation is running");
+        let state = self.state.as_mut().expect("no operation is running");
         let is_write = state.is_write_request(spec);
-        match state.decide_forwarding(input, request_length, is_first) {
+        let decision = state.decide_forwarding(input, request_length, is_first);
+        if let Decision::Forward(pipeline, _) = &decision {
+            let (pipeline_state, host) = state.borrow_pipeline();
+            pipeline_state.record_forwarding(
+                &host,
+                pipeline.get_first_slot(),
+                is_exec(spec),
+                read_time(),
+            );
+        }
+        self.apply_decision(decision, (spec, is_write), request_length)
+    }
+
+    /// [`Self::forward_requests`] for a request that a follower cannot answer.
+    #[cold]
+    pub(super) fn forward_replica_reads(
+        &mut self,
+        spec: &'static CommandSpec,
+        input: &[u8],
+        request_length: usize,
+    ) -> usize {
+        let state = self.state.as_mut().expect("no operation is running");
+        state.reroute = Reroute::Forbidden;
+        let decision = state.collect_replica_reads(spec, input, request_length);
+        if let Decision::Forward(pipeline, _) = &decision {
+            self.worker.statistics.add(Total::ForwardedReplicaReads, pipeline.count_commands());
+        }
+        self.apply_decision(decision, (spec, false), request_length)
+    }
+
+    fn apply_decision(
+        &mut self,
+        decision: Decision,
+        (spec, is_write): (&CommandSpec, bool),
+        request_length: usize,
+    ) -> usize {
+        let mut state = self.state.take().expect("no operation is running");
+        match decision {
             Decision::Forward(pipeline, length) => {
-                let (slot, now) = (pipeline.get_first_slot(), read_time());
-                let (pipeline_state, host) = state.borrow_pipeline();
-                pipeline_state.record_forwarding(&host, slot, is_exec(spec), now);
-                self.pipeline_end.withhold_redirect(&state.pipeline, self.arrival.monotonic, now);
+                self.pipeline_end.withhold_redirect(
+                    &state.pipeline,
+                    self.arrival.monotonic,
+                    read_time(),
+                );
                 (state.arrival, state.operation_scope) = (self.arrival, None);
                 self.memory_account.set_operation_bytes(length);
                 self.operation = Some(pipeline.start(state));

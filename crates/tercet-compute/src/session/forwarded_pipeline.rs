@@ -83,6 +83,10 @@ impl ForwardedPipeline {
         self.encoded_commands.entry(owner).or_default()
     }
 
+    pub fn count_commands(&self) -> usize {
+        self.commands.len()
+    }
+
     pub fn get_first_slot(&self) -> Slot {
         self.commands[0].slot
     }
@@ -93,6 +97,9 @@ impl ForwardedPipeline {
             state.must_flush_messages = true;
             // A later local read needs a lease that postdates these writes, whose slots may have left.
             state.arrival = read_clocks();
+            if let Some(replica) = &mut state.replica {
+                replica.reads.handle_forwarding_end(state.arrival.monotonic);
+            }
             Completion::from_reply(state, reply)
         })
     }

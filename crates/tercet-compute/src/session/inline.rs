@@ -159,7 +159,10 @@ impl Session {
         let mut prefetcher = self.worker.prefetcher.borrow_mut();
         if !received.is_empty()
             && self.input.is_empty()
-            && self.state.as_ref().is_some_and(|state| state.is_authenticated)
+            && self
+                .state
+                .as_ref()
+                .is_some_and(|state| state.is_authenticated && state.replica.is_none())
         {
             self.scanned_length = prefetcher.scan_requests(&self.worker.node.slots, received);
         }

@@ -22,6 +22,7 @@ mod parking;
 mod pipeline_end;
 mod publishing;
 mod refusals;
+mod replica_read;
 mod replies;
 mod request_timer;
 mod reroute;
@@ -100,6 +101,7 @@ pub(crate) struct Session<
     awaited_fetch: Option<F>,
     replies: ReplyQueue<W>,
     memory_account: Arc<MemoryAccount>,
+    received_length: u64,
     sent_bytes: u64,
     /// When output was last sent, or the connection was accepted.
     output_time: Time,
@@ -160,6 +162,7 @@ impl Session {
             rerouted_command: None,
             awaited_fetch: None,
             replies: ReplyQueue::new(worker),
+            received_length: 0,
             sent_bytes: 0,
             output_time: read_time(),
             input: Vec::new(),
@@ -183,6 +186,7 @@ impl Session {
             let is_idle = self.input.is_empty() && self.replies.is_empty();
             state.pipeline.handle_input(is_idle, self.arrival.monotonic);
         }
+        self.received_length += received.len() as u64;
         self.later_input_length = self.later_input_length.saturating_add(received.len());
         self.client.activity.last_input_ns.set(self.arrival.monotonic.0);
         self.worker.statistics.add(Total::Reads, 1);
@@ -301,6 +305,8 @@ impl Session {
             input: shared_input.cloned(),
             max_cost,
             has_fetched,
+            received_length: (!self.is_delegate).then_some(self.received_length),
+            replica_arrival: None,
         };
         let (mut offset, mut parse_error) = (0, None);
         self.batch_end = loop {
@@ -316,7 +322,7 @@ impl Session {
             {
                 break BatchEnd::Interrupted;
             }
-            if self.scanned_length == 0 && state.is_authenticated {
+            if self.scanned_length == 0 && state.is_authenticated && state.replica.is_none() {
                 batch.retained_slot = None;
                 let mut prefetcher = self.worker.prefetcher.borrow_mut();
                 self.scanned_length = prefetcher.scan_requests(&state.node.slots, &input[offset..]);
@@ -366,6 +372,10 @@ impl Session {
                     length = self.forward_requests(spec, &input[offset..], length, is_first);
                     batch.command_start = Instant::now();
                 }
+                Dispatch::ReplicaFallback(spec) => {
+                    length = self.forward_replica_reads(spec, &input[offset..], length);
+                    batch.command_start = Instant::now();
+                }
                 Dispatch::Operation(command) => {
                     batch.retained_slot = None;
                     let mut state = self.state.take().expect("no operation is running");
@@ -411,6 +421,10 @@ impl Session {
         if let Some(error) = parse_error {
             batch.retained_slot = None;
             offset += self.handle_parse_error(error, &input[offset..], shared_input);
+        }
+        if let Some(arrival) = batch.replica_arrival {
+            let latency = now.monotonic.duration_since(arrival) + self.queue_delay;
+            self.worker.node.ownership.follower_ports.record_read_latency(latency);
         }
         self.update_wait_start(offset > 0, now.monotonic);
         self.is_inside_pipeline = offset < input.len()
@@ -547,7 +561,10 @@ impl Session {
                 if !matches!(
                     self.batch_end,
                     BatchEnd::Waiting(
-                        WaitReason::Fetch | WaitReason::SelfRedirect(_) | WaitReason::Retry
+                        WaitReason::Fetch
+                            | WaitReason::ReadIndex
+                            | WaitReason::SelfRedirect(_)
+                            | WaitReason::Retry
                     )
                 ) =>
             {

@@ -56,6 +56,9 @@ pub(super) fn start(
                 drop(reservation);
             });
         }
+        if state.finish_replica_script() {
+            state.reroute = Reroute::Requested;
+        }
         if state.reroute == Reroute::Requested {
             state.operation_outcome = None;
             let rerouted_command = Some(Box::new(command));
@@ -105,7 +108,10 @@ async fn run_command(
     if command.slot.is_none() && !matches!(spec.handler, Handler::Server(Exec)) {
         state.admit_keyless_commands([spec]).await?;
     }
-    let slot = command.slot.filter(|_| !matches!(spec.handler, Handler::Server(Sunsubscribe)));
+    let slot = command.slot.filter(|_| {
+        !matches!(spec.handler, Handler::Server(Sunsubscribe))
+            && state.find_replica_script().is_none()
+    });
     let mut previous_block = None;
     let mut restart_count = 0;
     loop {

@@ -42,6 +42,9 @@ impl SessionState {
 
     /// Whether a command for `slot`, which is not served here, is queued in the open transaction.
     pub fn may_queue_moved_command(&mut self, spec: &CommandSpec, slot: Slot) -> bool {
+        if self.may_queue_replica_read(spec, slot) {
+            return true;
+        }
         let (pipeline, host) = self.borrow_pipeline();
         pipeline.may_forward_transaction(&host, slot, read_time())
             || defers_refusal(&host, spec, slot)

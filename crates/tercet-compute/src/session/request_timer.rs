@@ -48,7 +48,9 @@ impl RequestTimer {
 
 fn classify_wait(reason: WaitReason) -> RequestPhase {
     match reason {
-        WaitReason::Lease | WaitReason::Quorum | WaitReason::Metadata => RequestPhase::Confirmation,
+        WaitReason::Lease | WaitReason::Quorum | WaitReason::ReadIndex | WaitReason::Metadata => {
+            RequestPhase::Confirmation
+        }
         WaitReason::EarlierRequests | WaitReason::Congestion => RequestPhase::Commit,
         WaitReason::Fetch => RequestPhase::Fetch,
         _ => RequestPhase::Queue,

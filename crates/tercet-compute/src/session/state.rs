@@ -13,6 +13,7 @@ use tercet_pipeline::{
 use tercet_resp::Protocol;
 
 use super::memory_account::MemoryAccount;
+use super::replica_read::ReplicaSession;
 use super::reroute::Reroute;
 use crate::acl::{Denial, User};
 use crate::clients::Client;
@@ -71,6 +72,8 @@ pub(crate) struct SessionState<W = &'static Worker> {
     /// A write that arrived before this time has waited, and must poll the socket before it executes.
     pub(super) last_wait_time: Cell<Time>,
     pub pipeline: PipelineState,
+    /// Set for a connection to a follower's port.
+    pub(super) replica: Option<Box<ReplicaSession>>,
     pub operation_scope: Option<SlotScope>,
     /// Set if the current operation's reply is an error, and not a script's own.
     pub(super) operation_outcome: Option<Box<Outcome>>,
@@ -119,6 +122,7 @@ impl SessionState {
             awaited_reply_bytes: None,
             is_single_request: false,
             working_memory: None,
+            replica: ReplicaSession::from_role(client.endpoints.role),
             client,
             user: metadata.users.get_default().clone(),
             metadata,

@@ -132,12 +132,14 @@ pub(crate) enum Total {
     DelayedReads,
     OffloadedSteps,
     ShedPipelines,
+    ReplicaReads,
+    ForwardedReplicaReads,
 }
 
 impl Total {
     /// Each total with its INFO field, its metric and its help text.
     #[rustfmt::skip]
-    pub const DESCRIPTIONS: [(Self, &str, &str, &str); 14] = [
+    pub const DESCRIPTIONS: [(Self, &str, &str, &str); 16] = [
         (Self::AcceptedConnections, "total_connections_received", "accepted_connections", "Client connections accepted"),
         (Self::RejectedConnections, "rejected_connections", "rejected_connections", "Connections refused at --max-clients"),
         (Self::Reads, "total_reads_processed", "socket_reads", "Reads from client sockets"),
@@ -152,6 +154,8 @@ impl Total {
         (Self::DelayedReads, "delayed_reads", "delayed_reads", "Replies that waited for another command's commit"),
         (Self::OffloadedSteps, "offloaded_steps", "offloaded_steps", "Expensive steps of commands and scripts that left the event loop"),
         (Self::ShedPipelines, "shed_pipelines", "shed_pipelines", "Requests or pipelines that an overloaded event loop has refused or discarded"),
+        (Self::ReplicaReads, "replica_reads", "replica_reads", "Commands, transactions and scripts answered from followed slots"),
+        (Self::ForwardedReplicaReads, "forwarded_replica_reads", "forwarded_replica_reads", "Replica reads that were passed to the owner"),
     ];
 }
 

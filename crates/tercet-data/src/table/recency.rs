@@ -23,6 +23,8 @@ pub struct KeyUse<'a> {
     pub memory_bytes: usize,
     /// Counts from the table's load time if the key has not been used since it was loaded.
     pub idle_seconds: u64,
+    /// The key has been used since it was loaded.
+    pub is_used: bool,
     /// The key has been used more than once, or has a very large value, and has been used since
     /// eviction last visited it.
     pub is_reused: bool,
@@ -45,6 +47,7 @@ impl SlotTable {
                     key: entry.key(),
                     memory_bytes: entry.memory_bytes(),
                     idle_seconds: access_time.get_idle_seconds(now_ms),
+                    is_used,
                     is_reused: is_used && entry.is_referenced(),
                 });
             }
@@ -59,6 +62,18 @@ impl SlotTable {
             }
         });
         found
+    }
+
+    /// Counts a use, or two if `is_reused`, of a resident key with this hash prefix. Returns whether
+    /// there is one.
+    pub fn record_prefix_use(&mut self, hash_prefix: u32, is_reused: bool, now_ms: u64) -> bool {
+        let entry =
+            self.find_prefix(&self.entries, hash_prefix).filter(|entry| entry.is_resident());
+        let position =
+            entry.and_then(|entry| self.find(self.hasher.hash_key(entry.key()), entry.key()));
+        let Some(position) = position else { return false };
+        (0..=u8::from(is_reused)).for_each(|_| self.entries[position].record_access(now_ms));
+        true
     }
 
     /// Whether only storage has the key with this hash prefix. If several keys share the prefix,

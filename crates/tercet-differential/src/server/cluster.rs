@@ -1,6 +1,6 @@
 //! A real Tercet cluster, with limits so low that storage flushes and checkpoints continuously.
 
-use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, Role, wait_until};
+use tercet_testkit::{Cluster, ClusterBuilder, ClusterClient, DEFAULT_TIMEOUT, Role, wait_until};
 
 use super::{Batch, Event, Server, execute_on_connection};
 use crate::Mode;
@@ -9,14 +9,18 @@ const MAX_MEMORY_BYTES: usize = 32 << 20;
 const FILLER_VALUE_BYTES: usize = 512 << 10;
 
 pub struct ClusterServer {
-    cluster: Cluster,
-    client: ClusterClient,
+    pub(super) cluster: Cluster,
+    pub(super) client: ClusterClient,
     recovery_count: usize,
 }
 
 impl ClusterServer {
     pub fn start() -> Self {
-        let cluster = Cluster::builder()
+        Self::from_builder(Cluster::builder())
+    }
+
+    pub(super) fn from_builder(builder: ClusterBuilder) -> Self {
+        let cluster = builder
             .env("TERCET_MAX_MEMORY", MAX_MEMORY_BYTES)
             .env("TERCET_MEMTABLE_SIZE", "1MiB")
             .env("TERCET_CHECKPOINT_MIN_TAIL", "16KiB")
@@ -26,7 +30,7 @@ impl ClusterServer {
 }
 
 /// Returns whether `reply` says that the request was not executed and may be sent again.
-fn is_refusal(reply: &[u8]) -> bool {
+pub(super) fn is_refusal(reply: &[u8]) -> bool {
     ["-MOVED", "-TRYAGAIN", "-CLUSTERDOWN"].iter().any(|code| reply.starts_with(code.as_bytes()))
 }
 

@@ -4,10 +4,12 @@ mod cluster;
 mod effect_store;
 mod in_process;
 mod reference;
+mod replicas;
 
 pub use cluster::ClusterServer;
 pub use in_process::InProcessServer;
 pub use reference::{Reference, ReferenceProgram};
+pub use replicas::ReplicaServer;
 use tercet_resp::{Protocol, encode_request};
 use tercet_testkit::Connection;
 
@@ -44,6 +46,14 @@ pub trait Server {
 const SCRIPT: &str = "redis.setresp(tonumber(ARGV[1])) return redis.pcall(unpack(ARGV, 2))";
 
 fn execute_on_connection(connection: &mut Connection, batch: Batch) -> Vec<Vec<u8>> {
+    execute_with_script_command(connection, batch, "EVAL")
+}
+
+fn execute_with_script_command(
+    connection: &mut Connection,
+    batch: Batch,
+    script_command: &str,
+) -> Vec<Vec<u8>> {
     let version = if batch.protocol == Protocol::Resp3 { "3" } else { "2" };
     let mut output = Vec::new();
     encode_request(&mut output, &["HELLO", version]);
@@ -56,7 +66,8 @@ fn execute_on_connection(connection: &mut Connection, batch: Batch) -> Vec<Vec<u
                 encode_request(&mut output, &["EXEC"]);
             }
             Mode::Script => {
-                let prefix = ["EVAL", SCRIPT, "1", batch.hash_tag, version].map(str::as_bytes);
+                let prefix =
+                    [script_command, SCRIPT, "1", batch.hash_tag, version].map(str::as_bytes);
                 encode_request(&mut output, &[&prefix[..], &request.get_arguments()].concat());
             }
         }

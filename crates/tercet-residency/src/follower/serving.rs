@@ -19,7 +19,7 @@ use crate::{ProbedIndex, Progress};
 /// Longer than a read or a batch of records holds the lock.
 const LOCK_TIMEOUT: Duration = Duration::from_micros(200);
 /// A fetched key stays for this many checks of the hot keys, in which its owner can list it.
-const RETAINED_CHECK_COUNT: usize = 6;
+const RETAINED_CHECK_COUNT: usize = 12;
 
 /// The hash prefixes of the keys that reads have fetched, for each recent check of the hot keys.
 #[derive(Default)]

@@ -35,6 +35,7 @@ mod pubsub;
 mod random_pipelines;
 mod read_replica_listing;
 mod replica_endpoint;
+mod replica_reads;
 mod residency;
 mod retry_order;
 mod retry_window;

@@ -1,0 +1,220 @@
+//! Reads on the port of a follower in another zone than the owner's.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, Value, wait_until};
+
+use crate::support::Client;
+
+/// The owner of the hash tag `a`, and one of its followers.
+struct Shard {
+    cluster: Cluster,
+    owner: Client,
+    follower: Client,
+}
+
+impl Shard {
+    fn start() -> Self {
+        let cluster = Cluster::builder().read_replicas().start();
+        cluster.wait_for_read_replicas();
+        let owner = Client::connect_to_owner(&cluster, "a");
+        let follower = Client::connect(&cluster.find_follower_address("a"));
+        Self { cluster, owner, follower }
+    }
+
+    /// Requires `expected` of every attempt, and repeats until the follower has forwarded no request. It
+    /// may do so on a slow machine.
+    #[track_caller]
+    fn assert_local_replies(&mut self, commands: &str, expected: &str) {
+        wait_until("the follower answers by itself", DEFAULT_TIMEOUT, || {
+            let count = self.follower.read_info_counter("replica_reads");
+            !self.check_forwarding(commands, expected)
+                && self.follower.read_info_counter("replica_reads") > count
+        });
+    }
+
+    /// Returns whether the follower has forwarded one of `commands`.
+    #[track_caller]
+    fn check_forwarding(&mut self, commands: &str, expected: &str) -> bool {
+        let count = self.follower.read_info_counter("forwarded_replica_reads");
+        self.follower.assert_replies(commands, expected);
+        self.follower.read_info_counter("forwarded_replica_reads") > count
+    }
+}
+
+#[test]
+fn follower_answers_commands_transactions_and_scripts_from_its_table() {
+    let mut shard = Shard::start();
+    shard.assert_local_replies("GET a", "null");
+    shard.owner.assert_replies("SET a 1\nHSET {a}h f v\nZADD {a}z 1 x 2 y", "+OK | 1 | 2");
+    shard.assert_local_replies(
+        "GET a\nHGET {a}h f\nZRANK {a}z y\nGET {a}z",
+        "'1' | 'v' | 1 | -WRONGTYPE...",
+    );
+    shard.assert_local_replies(
+        "MULTI\nGET a\nZCARD {a}z\nEXEC",
+        "+OK | +QUEUED | +QUEUED | ['1', 2]",
+    );
+    let body = "return {redis.call('GET', KEYS[1]), redis.call('HLEN', '{a}h')}";
+    shard.assert_local_replies(&format!("EVAL_RO \"{body}\" 1 a"), "['1', 1]");
+    shard.assert_local_replies(&format!("EVAL \"#!lua flags=no-writes\\n{body}\" 1 a"), "['1', 1]");
+    let function = "{function_name='read', callback=function(keys) return redis.call('GET', keys[1]) end, flags={'no-writes'}}";
+    let library =
+        format!("FUNCTION LOAD \"#!lua name=library\\nredis.register_function{function}\"");
+    shard.owner.assert_replies(&library, "'library'");
+    shard.assert_local_replies("FCALL_RO read 1 a", "'1'");
+
+    for value in 2..50 {
+        shard.owner.assert_replies("INCR a", &value.to_string());
+        shard.follower.assert_replies("GET a", &format!("'{value}'"));
+    }
+    shard.owner.assert_replies("FLUSHALL", "+OK");
+    shard.assert_local_replies("EXISTS a {a}h {a}z", "0");
+}
+
+#[test]
+fn owner_answers_what_a_follower_cannot() {
+    let mut shard = Shard::start();
+    shard.owner.assert_replies("SET a 1\nPFADD {a}p x y\nRPUSH {a}l 2 1", "+OK | 1 | 2");
+    shard.owner.assert_replies("SETRANGE {a}s 700000 x", "700001");
+    shard.assert_local_replies("GET a", "'1'");
+    for (commands, expected) in [
+        ("GET a\nPFCOUNT {a}p\nGET a", "'1' | 2 | '1'"),
+        ("SORT_RO {a}l", "['1', '2']"),
+        ("BITCOUNT {a}s", "4"),
+        ("MULTI\nGET a\nPFCOUNT {a}p\nEXEC", "+OK | +QUEUED | +QUEUED | ['1', 2]"),
+        ("EVAL_RO \"redis.call('GET', 'a') return #redis.call('TIME')\" 1 a", "2"),
+        ("DBSIZE", "4"),
+        ("KEYS a\nSCAN 0 MATCH a COUNT 100000", "['a'] | ['0', ['a']]"),
+    ] {
+        assert!(shard.check_forwarding(commands, expected), "{commands}");
+    }
+    assert_eq!(shard.follower.read_info_counter("total_error_replies"), 0);
+
+    // These need state on the owner, so the client must go there itself.
+    let address = shard.cluster.find_follower_address("a");
+    for (commands, expected) in [
+        ("SET a 2\nGET a", "-MOVED... | -MOVED..."),
+        ("WATCH a", "-MOVED..."),
+        ("XREAD BLOCK 0 STREAMS {a}x $", "-MOVED..."),
+        ("CLIENT TRACKING ON\nGET a", "+OK | -MOVED..."),
+        ("MULTI\nGET a\nINCR a\nEXEC", "+OK | +QUEUED | +QUEUED | -MOVED..."),
+    ] {
+        Client::connect(&address)
+            .set_library("redis-py", "6.4.0")
+            .assert_replies(commands, expected);
+    }
+}
+
+#[test]
+fn read_behind_a_forwarded_write_sees_it() {
+    let Shard { follower, cluster: _cluster, .. } = Shard::start();
+    // This library's pipelines are forwarded instead of redirected.
+    let mut follower = follower.set_library("jedis", "5.2.0");
+    for value in 1..30 {
+        let expected = format!("0 | {value} | '{value}'");
+        follower.assert_replies(
+            "EXISTS {a}b\nINCR a\nMULTI\nGET a\nEXEC",
+            &format!("0 | {value} | +OK | +QUEUED | ['{value}']"),
+        );
+        follower.assert_replies("EXISTS {a}b\nINCRBY a 0\nGET a", &expected);
+    }
+}
+
+#[test]
+fn follower_returns_no_expired_key_or_field() {
+    let mut shard = Shard::start();
+    shard.owner.assert_replies("SET a 1 EX 1000\nHSET {a}h f 1 g 2", "+OK | 2");
+    shard.assert_local_replies("GET a\nHLEN {a}h", "'1' | 2");
+    for (write, reply, read, expected) in [
+        ("PEXPIRE a 1", "1", "GET a", "null"),
+        ("HPEXPIRE {a}h 1 FIELDS 1 f", "[1]", "HKEYS {a}h", "['g']"),
+    ] {
+        shard.owner.assert_replies(write, reply);
+        std::thread::sleep(std::time::Duration::from_millis(3));
+        shard.follower.assert_replies(read, expected);
+        shard.assert_local_replies(read, expected);
+    }
+}
+
+#[test]
+fn revoked_user_cannot_read_at_a_follower() {
+    let mut shard = Shard::start();
+    shard.owner.assert_replies("ACL SETUSER game on >secret +@all ~*\nSET a 1", "+OK | +OK");
+    shard.follower.assert_replies("AUTH game secret", "+OK");
+    shard.assert_local_replies("GET a", "'1'");
+    shard.follower.assert_replies("MULTI\nGET a", "+OK | +QUEUED");
+    shard.owner.assert_replies("ACL SETUSER game resetkeys ~other", "+OK");
+    shard.follower.assert_replies("EXEC", "-EXECABORT...");
+    shard.follower.assert_replies("GET a", "-NOPERM...");
+}
+
+/// Each write keeps two keys equal.
+#[test]
+fn reads_are_atomic_and_monotonic_while_the_slot_is_written_and_moves() {
+    let Shard { cluster, .. } = Shard::start();
+    let (address, is_done) = (cluster.find_follower_address("a"), AtomicBool::new(false));
+    // The loop gives the table time to advance between the commands.
+    let script = "local first = redis.call('GET', KEYS[1]) for i = 1, 20000 do end \
+                  return {first, redis.call('GET', KEYS[2])}";
+    let requests =
+        format!("MGET a {{a}}b\nEVAL_RO \"{script}\" 2 a {{a}}b\nMULTI\nGET a\nGET {{a}}b\nEXEC");
+    let mut writer = cluster.connect();
+    writer.call(["MSET", "a", "0", "{a}b", "0"]);
+    std::thread::scope(|scope| {
+        let _guard = scopeguard::guard((), |()| is_done.store(true, Relaxed));
+        scope.spawn(|| {
+            for value in
+                (1..).take_while(|_| !is_done.load(Relaxed)).map(|value: u64| value.to_string())
+            {
+                writer.call_until_success(["MSET", "a", &value, "{a}b", &value]);
+            }
+        });
+        let (mut follower, mut last_value) = (Client::connect(&address), 0);
+        let mut check_reads = |follower: &mut Client| {
+            follower.send(&requests);
+            for reply in [(); 6].map(|()| follower.receive()) {
+                let Some([first, second]) = reply.as_array() else {
+                    let text = format!("{reply:?}");
+                    let is_expected = ["+OK", "+QUEUED", "-MOVED", "-EXECABORT"]
+                        .iter()
+                        .any(|prefix| text.starts_with(prefix));
+                    assert!(is_expected, "{text}");
+                    continue;
+                };
+                let value: u64 = Value::as_str(first).unwrap().parse().unwrap();
+                assert!(first == second && value >= last_value, "{reply:?} after {last_value}");
+                last_value = value;
+            }
+        };
+        wait_until("the follower has answered 300 reads", DEFAULT_TIMEOUT, || {
+            (0..20).for_each(|_| check_reads(&mut follower));
+            follower.read_info_counter("replica_reads") >= 300
+        });
+        let drain = scope.spawn(|| crate::support::drain_owner(&cluster, "a"));
+        while !drain.is_finished() {
+            check_reads(&mut follower);
+        }
+    });
+}
+
+#[test]
+fn keys_that_only_one_follower_reads_reach_the_other() {
+    let mut shard = Shard::start();
+    let keys = Vec::from_iter((0..20).map(|index| format!("{{a}}{index}")));
+    // Only a share of the owner's data can be hot.
+    (0..1000).for_each(|index| shard.owner.send(&format!("SET {{a}}{index} 1")));
+    (0..1000).for_each(|_| shard.owner.assert_received("+OK"));
+    let nodes = shard.cluster.find_nodes(Role::Compute);
+    let owner = shard.cluster.find_owner("a");
+    wait_until("both followers hold the keys", DEFAULT_TIMEOUT, || {
+        shard.follower.assert_replies(&format!("MGET {}", keys.join(" ")), "['1', ...");
+        let mut followers =
+            nodes.iter().filter(|&&node| node != owner).map(|&node| shard.cluster.node(node));
+        followers.all(|node| {
+            node.read_metric("tercet_compute_followed_hot_keys") == 20
+                && node.read_metric("tercet_compute_missing_hot_keys") == 0
+        })
+    });
+}
