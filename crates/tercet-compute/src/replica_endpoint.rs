@@ -9,8 +9,6 @@ use tercet_cluster::ClientCommand;
 use tercet_controller_client::ControllerClient;
 use tercet_log::{Incarnation, NodeId};
 
-use crate::node::Node;
-
 /// The replication offset of every endpoint. Lettuce does not read from a replica at offset 0.
 pub(crate) const REPLICATION_OFFSET: i64 = 1;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -39,24 +37,6 @@ impl EndpointRole {
             Self::Primary => 0,
             Self::Replica => 1,
             Self::Follower(port) => 1 << u16::BITS | u32::from(port),
-        }
-    }
-}
-
-impl Node {
-    /// The primary of the shard that the endpoint with `role` belongs to.
-    pub fn find_primary(&self, role: EndpointRole) -> NodeId {
-        let primary = match role {
-            EndpointRole::Follower(port) => self.ownership.follower_ports.find_primary(port),
-            _ => None,
-        };
-        primary.unwrap_or(self.ownership.node_id)
-    }
-
-    pub fn find_primary_address(&self, role: EndpointRole) -> String {
-        match self.controller.get_topology().compute_nodes.get(&self.find_primary(role)) {
-            Some(primary) => primary.address.clone(),
-            None => self.config.node.advertised_address().to_owned(),
         }
     }
 }

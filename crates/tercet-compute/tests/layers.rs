@@ -4,8 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-const BACK_END: [&str; 6] =
-    ["config", "event_loops", "ownership", "replication", "residency", "slot_store"];
+const BACK_END: [&str; 7] = [
+    "config",
+    "event_loops",
+    "follower_ports",
+    "ownership",
+    "replication",
+    "residency",
+    "slot_store",
+];
 
 /// In lower case, and with `-` for any punctuation.
 const LIBRARY_NAMES: [&str; 17] = [

@@ -40,6 +40,7 @@ use crate::metadata::MetadataCache;
 use crate::ownership::Ownership;
 use crate::pubsub::{Bus, Outbox};
 use crate::read_indexes::ReadIndexes;
+use crate::replica_endpoint::EndpointRole;
 use crate::replication::read_time;
 use crate::running_scripts::RunningScripts;
 use crate::scan_durations::ScanDurations;
@@ -203,6 +204,22 @@ impl Node {
         let id = self.find_owner(&topology, slot)?;
         let (host, port) = split_address(&topology.compute_nodes[&id].address);
         (id != self.ownership.node_id).then(|| Refusal::Moved { slot, host: host.into(), port })
+    }
+
+    /// The primary of the shard that the endpoint with `role` belongs to.
+    pub fn find_primary(&self, role: EndpointRole) -> NodeId {
+        let primary = match role {
+            EndpointRole::Follower(port) => self.ownership.follower_ports.find_primary(port),
+            _ => None,
+        };
+        primary.unwrap_or(self.ownership.node_id)
+    }
+
+    pub fn find_primary_address(&self, role: EndpointRole) -> String {
+        match self.controller.get_topology().compute_nodes.get(&self.find_primary(role)) {
+            Some(primary) => primary.address.clone(),
+            None => self.config.node.advertised_address().to_owned(),
+        }
     }
 
     pub fn has_peer_with_slots(&self) -> bool {
