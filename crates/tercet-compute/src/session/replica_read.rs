@@ -365,11 +365,11 @@ impl Batch {
             drop(follower);
         }
         match step {
-            ReplicaStep::RequestIndex(time) => {
-                if node.read_indexes.request_index(slot, time, &state.client.waker).is_ok() {
-                    state.request_later_indexes(later_input);
-                    return Some(Dispatch::Wait(WaitReason::ReadIndex));
-                }
+            ReplicaStep::RequestIndex(time)
+                if node.read_indexes.request_index(slot, time, &state.client.waker).is_ok() =>
+            {
+                state.request_later_indexes(later_input);
+                return Some(Dispatch::Wait(WaitReason::ReadIndex));
             }
             ReplicaStep::Wait(reason) => {
                 if reason == WaitReason::SlotLock {
