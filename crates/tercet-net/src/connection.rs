@@ -1,7 +1,10 @@
 //! Message framing: a 32-bit little-endian length, then the postcard encoding.
+//!
+//! If the length's top bit is set, the frame is that encoding's length and its LZ4 block.
 
 use std::io;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
@@ -15,6 +18,10 @@ use crate::version::KnownVersion;
 /// Holds the largest record and the rest of its message.
 const MAX_FRAME_LENGTH: usize = (1 << 30) + (64 << 20);
 const LENGTH_PREFIX_SIZE: usize = 4;
+const COMPRESSION_FLAG: u32 = 1 << 31;
+const COMPRESSION_VERSION: ClusterVersion = ClusterVersion(6);
+/// The lengths of the encodings that are compressed. A receiver refuses a longer one.
+const COMPRESSED_LENGTHS: RangeInclusive<usize> = 4 << 10..=4 << 20;
 const MIN_READ_CAPACITY: usize = 16 << 10;
 /// A buffer that one large message has grown past this is freed once empty.
 const MAX_RETAINED_CAPACITY: usize = 4 << 20;
@@ -105,6 +112,26 @@ impl Sender {
             postcard::to_io(message, buffer).expect("messages are serializable");
             0
         })
+    }
+
+    /// Like [`Self::enqueue`], for a link whose bandwidth is scarcer than CPU time. The message is sent
+    /// as it is unless compression saves an eighth.
+    pub fn enqueue_compressed<T: Serialize>(&mut self, message: &T) -> io::Result<()> {
+        let start = self.buffer.len();
+        self.enqueue(message)?;
+        let encoded = &self.buffer[start + LENGTH_PREFIX_SIZE..];
+        let length = encoded.len();
+        if !COMPRESSED_LENGTHS.contains(&length) || self.version.get_range().min < COMPRESSION_VERSION {
+            return Ok(());
+        }
+        let block = lz4_flex::block::compress(encoded);
+        if block.len() < length - length / 8 {
+            let prefix = (LENGTH_PREFIX_SIZE + block.len()) as u32 | COMPRESSION_FLAG;
+            self.buffer.truncate(start);
+            self.buffer.extend([prefix, length as u32].map(u32::to_le_bytes).as_flattened());
+            self.buffer.extend_from_slice(&block);
+        }
+        Ok(())
     }
 
     /// Like [`Self::send`], without a copy of `payload`, which is a byte string in `message`. After a
@@ -216,7 +243,8 @@ impl Receiver {
     /// Returns the next message if it has already been read, without a system call.
     pub fn receive_buffered<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
         let Some((prefix, rest)) = self.buffer.split_first_chunk() else { return Ok(None) };
-        let length = u32::from_le_bytes(*prefix) as usize;
+        let prefix = u32::from_le_bytes(*prefix);
+        let length = (prefix & !COMPRESSION_FLAG) as usize;
         check_frame_length(length)?;
         let Some((frame, rest)) = rest.split_at_checked(length) else {
             // Doubling would copy a large frame several times. The reserved pages are not yet resident.
@@ -225,6 +253,11 @@ impl Receiver {
             }
             return Ok(None);
         };
+        if prefix & COMPRESSION_FLAG != 0 {
+            let encoded = decompress_frame(frame)?;
+            self.buffer.advance(LENGTH_PREFIX_SIZE + length);
+            return decode_shared_message(encoded.into()).map(Some).map_err(make_invalid_data_error);
+        }
         if length > MAX_RETAINED_CAPACITY {
             let rest = BytesMut::from(rest);
             let buffer = std::mem::replace(&mut self.buffer, rest).freeze();
@@ -237,6 +270,17 @@ impl Receiver {
     }
 }
 
+fn decompress_frame(frame: &[u8]) -> io::Result<Vec<u8>> {
+    let (length, block) =
+        lz4_flex::block::uncompressed_size(frame).map_err(make_invalid_data_error)?;
+    if !COMPRESSED_LENGTHS.contains(&length) {
+        return Err(make_invalid_data_error(format!(
+            "uncompressed length {length} is outside {COMPRESSED_LENGTHS:?}"
+        )));
+    }
+    lz4_flex::block::decompress(block, length).map_err(make_invalid_data_error)
+}
+
 fn check_frame_length(length: usize) -> io::Result<()> {
     if length > MAX_FRAME_LENGTH {
         let message = format!("frame length {length} exceeds the limit {MAX_FRAME_LENGTH}");
@@ -247,6 +291,9 @@ fn check_frame_length(length: usize) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
     use super::*;
 
     #[tokio::test]
@@ -261,6 +308,50 @@ mod tests {
         assert!(connection.sender.buffer.capacity() < 100);
         assert_eq!(connection.receive::<u8>().await.unwrap(), 4);
         assert!(expected == connection.receive().await.unwrap());
+    }
+
+    fn create_loopback(version: ClusterVersion) -> Connection {
+        let peer = Peer { socket_address: ([127, 0, 0, 1], 1).into(), max_version: version };
+        let known_version = KnownVersion::default();
+        known_version.raise_to(version);
+        Connection::new(tokio::io::duplex(8 << 20), peer, known_version)
+    }
+
+    #[tokio::test]
+    async fn message_is_compressed_only_if_it_shrinks_and_the_version_allows() {
+        let mut random = StdRng::seed_from_u64(1);
+        for version in [ClusterVersion(COMPRESSION_VERSION.0 - 1), COMPRESSION_VERSION] {
+            let mut connection = create_loopback(version);
+            for length in [0, 100, 5000, 200_000, 5 << 20] {
+                for is_compressible in [false, true] {
+                    let mut bytes = vec![0u8; length];
+                    random.fill(&mut bytes[..if is_compressible { length / 2 } else { length }]);
+                    let expected = bytes::Bytes::from(bytes);
+                    connection.sender.enqueue(&1u8).unwrap();
+                    connection.sender.enqueue_compressed(&expected).unwrap();
+                    assert_eq!(
+                        connection.sender.buffer.len() < length,
+                        is_compressible
+                            && version == COMPRESSION_VERSION
+                            && COMPRESSED_LENGTHS.contains(&length)
+                    );
+                    connection.send(&2u8).await.unwrap();
+                    assert_eq!(connection.receive::<u8>().await.unwrap(), 1);
+                    assert!(expected == connection.receive::<bytes::Bytes>().await.unwrap());
+                    assert_eq!(connection.receive::<u8>().await.unwrap(), 2);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn invalid_compressed_frame_is_an_error() {
+        let frame = lz4_flex::block::compress_prepend_size(&[7; 5000]);
+        assert_eq!(decompress_frame(&frame).unwrap(), [7; 5000]);
+        let oversized_frame = lz4_flex::block::compress_prepend_size(&vec![7; 5 << 20]);
+        for invalid in [&frame[..2], &frame[..frame.len() - 1], &oversized_frame] {
+            assert_eq!(decompress_frame(invalid).unwrap_err().kind(), io::ErrorKind::InvalidData);
+        }
     }
 
     #[test]

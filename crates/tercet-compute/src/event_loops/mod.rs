@@ -23,13 +23,18 @@ use self::balancer::{Balancer, LoadReport, REPORT_INTERVAL};
 /// This many active loops would contend for the writer's lock. So loop 0 then sends the records of
 /// all, and an additional loop takes its clients.
 const MIN_COUNT_FOR_DEDICATED_LOOP: usize = 4;
+/// Idle time allows this multiple of optional work, which thus leaves a loop a fifth of its idle time.
+const SPARE_TIME_FACTOR: u64 = 4;
+const MAX_SPARE_NS: u64 = 50_000_000;
 
 thread_local! {
     static HAS_BACKLOG: Cell<bool> = const { Cell::new(false) };
     /// `HAS_BACKLOG` has been true since the last probe.
     static IS_SATURATED: Cell<bool> = const { Cell::new(false) };
-    /// The sum of the times at which the thread woke, less those at which it went to sleep.
+    static PARK_TIME_NS: Cell<u64> = const { Cell::new(0) };
     static IDLE_NS: Cell<u64> = const { Cell::new(0) };
+    /// What [`run_in_spare_time`] may still use.
+    static SPARE_NS: Cell<u64> = const { Cell::new(0) };
     static HAS_SLEPT: Cell<bool> = const { Cell::new(false) };
     /// When `IDLE_NS` was last reset.
     static REPORT_TIME: Cell<Time> = Cell::new(Time(read_monotonic_ns()));
@@ -46,6 +51,16 @@ pub(crate) fn record_backlog(has_backlog: bool) {
 #[inline]
 pub(crate) fn take_has_slept() -> bool {
     HAS_SLEPT.take()
+}
+
+/// Runs `work` only if the calling event loop has lately been idle for long enough.
+pub(crate) fn run_in_spare_time<T>(work: impl FnOnce() -> T) -> Option<T> {
+    (SPARE_NS.get() > 0).then(|| {
+        let start_ns = read_monotonic_ns();
+        let result = work();
+        SPARE_NS.set(SPARE_NS.get().saturating_sub(read_monotonic_ns() - start_ns));
+        result
+    })
 }
 
 /// The number of loops of a node on which up to `thread_count` serve clients.
@@ -165,9 +180,13 @@ fn spawn_event_loop(index: usize) -> io::Result<Handle> {
             .global_queue_interval(2)
             .on_thread_park(|| {
                 HAS_SLEPT.set(true);
-                IDLE_NS.set(IDLE_NS.get().wrapping_sub(read_monotonic_ns()));
+                PARK_TIME_NS.set(read_monotonic_ns());
             })
-            .on_thread_unpark(|| IDLE_NS.set(IDLE_NS.get().wrapping_add(read_monotonic_ns())));
+            .on_thread_unpark(|| {
+                let idle_ns = read_monotonic_ns().saturating_sub(PARK_TIME_NS.get());
+                IDLE_NS.set(IDLE_NS.get() + idle_ns);
+                SPARE_NS.set(MAX_SPARE_NS.min(SPARE_NS.get() + SPARE_TIME_FACTOR * idle_ns));
+            });
     })
 }
 

@@ -32,10 +32,14 @@ use super::send_timer::{MessageKind, SendTimer};
 use super::staging::{BatchState, StagedBatch, Staging};
 use super::storage_time::STORAGE_CLOCKS;
 use super::{ClaimEvent, SlotLog, read_storage_time_ms, read_time};
-use crate::event_loops::EventLoops;
+use crate::event_loops::{EventLoops, run_in_spare_time};
 
 /// From this version on, storage nodes accept [`WriterMessage::PackedAppend`].
 const PACKED_APPEND_VERSION: ClusterVersion = ClusterVersion(6);
+/// From this commit latency on, or this many slots with large records, records queue for the network
+/// or the disks. Spare CPU time then goes into compressing them (`journal/bulk-ingest.md`).
+const MIN_COMPRESSION_LATENCY: Duration = Duration::from_millis(8);
+const MIN_COMPRESSION_SLOT_COUNT: usize = 16;
 /// Bounds the time that an event loop spends on one link before it leaves the rest to its task.
 const MAX_DIRECT_MESSAGE_COUNT: usize = 4;
 /// The same for the task. A fast replica never fills the socket with a large record's fragments.
@@ -387,21 +391,29 @@ impl Appender {
             let open_sender = sender.as_mut().ok_or(io::ErrorKind::BrokenPipe)?;
             let mut result = ready!(pin!(open_sender.flush()).poll(&mut Context::from_waker(task)));
             if result.is_ok() {
-                let Some(message) = self.poll_message(node) else { return Poll::Pending };
-                result = open_sender.enqueue(&message);
+                let Some((message, is_queued)) = self.poll_message(node) else {
+                    return Poll::Pending;
+                };
+                result = is_queued
+                    .then(|| run_in_spare_time(|| open_sender.enqueue_compressed(&message)))
+                    .flatten()
+                    .unwrap_or_else(|| open_sender.enqueue(&message));
             }
             result.inspect_err(|_| *sender = None)?;
         }
         Poll::Ready(Ok(()))
     }
 
-    fn poll_message(&self, node: NodeId) -> Option<WriterMessage> {
+    /// Also returns whether records queue, so that compression may help.
+    fn poll_message(&self, node: NodeId) -> Option<(WriterMessage, bool)> {
         let mut state = self.state.lock();
         let (message, is_local) =
             (state.writer.poll_message(node)?, state.local_nodes.contains(&node));
+        let is_queued = state.mean_commit_latency >= MIN_COMPRESSION_LATENCY
+            || state.writer.count_isolated_slots() >= MIN_COMPRESSION_SLOT_COUNT;
         drop(state);
         let is_packed = !is_local && self.network.get_cluster_version() >= PACKED_APPEND_VERSION;
-        Some(if is_packed { message.pack_records() } else { message })
+        Some((if is_packed { message.pack_records() } else { message }, is_queued))
     }
 
     async fn receive_messages(&self, mut receiver: Receiver, node: NodeId) -> io::Result<()> {

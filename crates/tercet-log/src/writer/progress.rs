@@ -37,6 +37,11 @@ impl Writer {
         self.pending_append_count
     }
 
+    /// The number of slots that have a large uncommitted record, or no quorum.
+    pub fn count_isolated_slots(&self) -> usize {
+        self.isolated_slots.len()
+    }
+
     /// The latency of the last commit, if there has been one since the last call. Records of
     /// isolated slots are left out, since they say nothing about the links.
     pub fn take_commit_latency(&mut self) -> Option<Duration> {
