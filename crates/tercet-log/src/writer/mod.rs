@@ -6,6 +6,7 @@
 
 mod bulk_queues;
 mod delivery;
+mod lag_limit;
 mod links;
 mod outbox;
 mod pacing;

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 
 use super::bulk_queues::BulkQueues;
 use super::delivery::Delivery;
+use super::lag_limit::LagLimit;
 use crate::message::{
     Attachment, FragmentReceipt, HandoffNotice, SlotProgress, WitnessRequest, WriterMessage,
 };
@@ -59,6 +60,7 @@ pub(super) struct Outbox {
     /// The last tick that found a large record after one that found none.
     bulk_start_time: Option<Time>,
     pub delivery: Delivery,
+    lag_limit: LagLimit,
 }
 
 impl Outbox {
@@ -78,7 +80,18 @@ impl Outbox {
         self.main_record_bytes + self.bulk_queues.count_lag_bytes()
     }
 
+    /// Whether new writes wait for this replica. Large records count only once they are committed.
+    #[inline]
+    pub fn delays_writes(&self, uncommitted_bytes: usize, now: Time) -> bool {
+        let count_lag_bytes = || {
+            self.main_record_bytes
+                + self.bulk_queues.count_lag_bytes().saturating_sub(uncommitted_bytes)
+        };
+        self.lag_limit.must_wait(count_lag_bytes, now.duration_since(self.delivery.progress_time))
+    }
+
     pub fn sample_delivery(&mut self, now: Time) {
+        self.lag_limit.start_tick(self.count_lag_bytes());
         self.delivery.add_sample(now);
         self.bulk_start_time =
             (!self.bulk_queues.is_empty()).then(|| self.bulk_start_time.unwrap_or(now));
@@ -92,6 +105,7 @@ impl Outbox {
 
     #[inline]
     pub fn push(&mut self, entry: Entry) {
+        self.lag_limit.add_bytes(entry.record_length());
         match entry {
             _ if self.bulk_queues.is_empty() && entry.record_length() <= FRAGMENT_LENGTH => {
                 self.push_main_entry(entry);

@@ -92,7 +92,7 @@ impl ReplicaSet {
     }
 
     /// Returns whether the capacity has changed.
-    pub fn update_capacity(&mut self, now: Time) -> bool {
+    pub fn update_capacity(&mut self, has_lagging_replica: bool, now: Time) -> bool {
         // Bytes that took longer than a tick to commit, as in one slow batch, overstate the rate.
         let rate_factor = TICK_INTERVAL.div_duration_f64(self.latency.max(TICK_INTERVAL));
         let recent_bytes = self.committed_bytes.max(self.previous_committed_bytes) as f64;
@@ -104,9 +104,10 @@ impl ReplicaSet {
             // Each reopening wakes all waiting writes, so it must have room for many.
             limit -= limit / 4;
         }
-        let capacity = if self.window_bytes <= limit && self.isolated_bytes <= MAX_ISOLATED_BYTES {
+        let has_room = self.window_bytes <= limit && self.isolated_bytes <= MAX_ISOLATED_BYTES;
+        let capacity = if has_room && !has_lagging_replica {
             Capacity::Available
-        } else if now.duration_since(self.progress_time) < COMMIT_TIMEOUT {
+        } else if has_room || now.duration_since(self.progress_time) < COMMIT_TIMEOUT {
             Capacity::Congested
         } else {
             Capacity::Blocked

@@ -28,6 +28,7 @@ struct Model {
     max_latencies: BTreeMap<Slot, Duration>,
     commit_count: usize,
     stalled_slots: BTreeSet<Slot>,
+    dropped_nodes: Vec<NodeId>,
 }
 
 impl Model {
@@ -60,6 +61,7 @@ impl Model {
             max_latencies,
             commit_count: 0,
             stalled_slots,
+            dropped_nodes: Vec::new(),
         };
         model.run_for(SECOND, |_| {});
         model
@@ -154,8 +156,19 @@ impl Model {
             Event::StatusChanged { slot, status: SlotStatus::Stalled, .. } => {
                 _ = self.stalled_slots.insert(slot)
             }
+            Event::Disconnect(node) => self.dropped_nodes.push(node),
             _ => {}
         }
+    }
+
+    /// Offers writes of 10 kB to the first replica set. Returns the share that was admitted.
+    fn offer_writes(&mut self, writes_per_step: usize, duration: Duration) -> f64 {
+        let (mut slots, mut admitted_count) = ((0..SLOTS_PER_SET).cycle(), 0);
+        self.run_for(duration, |model| {
+            let slots = slots.by_ref().take(writes_per_step);
+            admitted_count += slots.filter(|&slot| model.try_write(slot, 10_000)).count();
+        });
+        admitted_count as f64 / (writes_per_step as f64 * duration.div_duration_f64(STEP))
     }
 
     fn get_max_latency(&self, slots: impl std::ops::RangeBounds<Slot>) -> Duration {
@@ -178,6 +191,42 @@ fn threefold_overload_is_slowed_down_without_timeouts() {
         assert!(model.commit_count >= 9_500 * records_per_step, "{}", model.commit_count);
         assert!(model.get_max_latency(..) < SECOND / 2, "{:?}", model.get_max_latency(..));
     }
+}
+
+#[test]
+fn bulk_load_slows_down_to_the_slowest_replica() {
+    let mut model = Model::start(100_000);
+    model.get_replica(C).bytes_per_step = 40_000;
+    model.offer_writes(10, 2 * SECOND);
+    let admitted_share = model.offer_writes(10, 5 * SECOND);
+    assert_eq!(model.dropped_nodes, []);
+    assert!((0.37..0.43).contains(&admitted_share), "admitted_share {admitted_share}");
+}
+
+#[test]
+fn far_slower_replica_delays_a_bulk_load_for_some_seconds_and_is_then_dropped() {
+    let mut model = Model::start(100_000);
+    model.offer_writes(10, 3 * SECOND);
+    model.get_replica(C).bytes_per_step = 10_000;
+    model.offer_writes(10, 3 * SECOND);
+    assert_eq!(model.dropped_nodes, []);
+    model.offer_writes(10, 8 * SECOND);
+    assert_eq!(model.dropped_nodes, [C]);
+    assert_eq!(model.offer_writes(10, SECOND), 1.0);
+}
+
+#[test]
+fn writes_wait_neither_for_a_stalled_replica_nor_at_a_low_rate() {
+    let mut model = Model::start(100_000);
+    model.get_replica(C).bytes_per_step = 0;
+    assert_eq!(model.offer_writes(2, 3 * SECOND), 1.0);
+    assert_eq!(model.dropped_nodes, [C]);
+
+    let mut model = Model::start(100_000);
+    model.get_replica(C).bytes_per_step = 1000;
+    let mut slots = (0..SLOTS_PER_SET).cycle();
+    model.run_for(7 * SECOND, |model| assert!(model.try_write(slots.next().unwrap(), 7000)));
+    assert_eq!(model.dropped_nodes, [C]);
 }
 
 #[test]
