@@ -37,6 +37,7 @@ mod snapshot;
 mod space;
 mod statistics;
 mod subscriptions;
+mod tournament;
 mod wal;
 mod witness_log;
 mod write_queue;

@@ -9,6 +9,7 @@ use crate::error::{EngineError, Result};
 use crate::fs::FileSystem;
 use crate::run::Cursor;
 use crate::selection::Selection;
+use crate::tournament::Tournament;
 
 pub trait MergeOutput {
     /// Returns whether to read the key. `estimated_bytes` is 0 unless the key is large.
@@ -35,12 +36,13 @@ pub fn merge_cursors<F: FileSystem>(
 ) -> Result<ControlFlow<()>> {
     let mut merger = Merger {
         slot,
+        heads: Tournament::new(cursors.len()),
+        sources: (0..cursors.len()).collect(),
         cursors,
         is_complete,
         reducer: Reducer::new(is_complete),
         key_hash: 0,
         key: Vec::new(),
-        sources: Vec::new(),
     };
     while merger.select_next_key(selection.key_range().last) {
         if merger.merge_key(selection.member_range(), output)?.is_break() {
@@ -65,25 +67,27 @@ struct Merger<'a, F: FileSystem> {
     key: Vec<u8>,
     /// The indexes of the cursors that have the current key, ascending.
     sources: Vec<usize>,
+    /// The next key hash of each other cursor that is not exhausted.
+    heads: Tournament,
 }
 
 impl<F: FileSystem> Merger<'_, F> {
-    /// A slot has few sections, so a linear search is used instead of a heap.
     #[inline]
     fn select_next_key(&mut self, max_key_hash: u64) -> bool {
-        self.sources.clear();
-        let get_hash = |cursor: &Cursor<F>| cursor.head().map(|head| head.index_key.key_hash);
-        // A separate pass finds the minimum without an unpredictable branch.
-        self.key_hash = self.cursors.iter().filter_map(get_hash).fold(max_key_hash, u64::min);
-        for (index, cursor) in self.cursors.iter().enumerate() {
-            if get_hash(cursor) == Some(self.key_hash) {
-                self.sources.push(index);
+        for index in self.sources.drain(..) {
+            if let Some(head) = self.cursors[index].head() {
+                self.heads.insert(index, head.index_key.key_hash);
             }
+        }
+        self.key_hash = self.heads.get_min_hash().min(max_key_hash);
+        while let Some(index) = self.heads.pop_if_hash(self.key_hash) {
+            self.sources.push(index);
         }
         let get_key = |&index: &usize| self.cursors[index].effect().key;
         let Some(key) = self.sources.iter().map(get_key).min() else { return false };
         if self.sources.len() > 1 {
-            self.sources.retain(|index| get_key(index) == key);
+            let collisions = self.sources.extract_if(.., |index| get_key(index) != key);
+            collisions.for_each(|index| self.heads.insert(index, self.key_hash));
         }
         key.clone_into(&mut self.key);
         true

@@ -121,7 +121,9 @@ impl Sender {
         self.enqueue(message)?;
         let encoded = &self.buffer[start + LENGTH_PREFIX_SIZE..];
         let length = encoded.len();
-        if !COMPRESSED_LENGTHS.contains(&length) || self.version.get_range().min < COMPRESSION_VERSION {
+        if !COMPRESSED_LENGTHS.contains(&length)
+            || self.version.get_range().min < COMPRESSION_VERSION
+        {
             return Ok(());
         }
         let block = lz4_flex::block::compress(encoded);
@@ -256,7 +258,9 @@ impl Receiver {
         if prefix & COMPRESSION_FLAG != 0 {
             let encoded = decompress_frame(frame)?;
             self.buffer.advance(LENGTH_PREFIX_SIZE + length);
-            return decode_shared_message(encoded.into()).map(Some).map_err(make_invalid_data_error);
+            return decode_shared_message(encoded.into())
+                .map(Some)
+                .map_err(make_invalid_data_error);
         }
         if length > MAX_RETAINED_CAPACITY {
             let rest = BytesMut::from(rest);

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use tercet_data::effect::Effect;
 use tercet_log::HashRange;
 
+use super::garbage::sample_garbage_share;
 use super::planner::{SpacePolicy, Task, sum_disk_bytes};
 use super::workspace::Workspace;
 use crate::engine::Engine;
@@ -61,6 +62,13 @@ impl<F: FileSystem> Engine<F> {
             return Ok(false);
         };
         shared.request_planning();
+        if step.needs_sample {
+            let slots = step.get_checkpointed_slots();
+            let garbage_share = sample_garbage_share(&slots, config.block_bytes, &self.step_pacer);
+            if !planner.record_sample(&slots, garbage_share) {
+                return Ok(true);
+            }
+        }
         let step_guard =
             shared.backlog.start_step(step.backlog_percent, step.is_checkpoint, &shared.counters);
 
@@ -86,7 +94,7 @@ impl<F: FileSystem> Engine<F> {
         let run = output.writer.finish(output.pace)?;
         if step.is_checkpoint {
             planner.record_checkpoint(
-                &step.tasks,
+                &step,
                 sum_disk_bytes(&Vec::from_iter(run.get_sections())),
                 &config,
             );

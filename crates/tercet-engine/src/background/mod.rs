@@ -10,6 +10,7 @@ mod compaction;
 mod flush;
 mod flush_input;
 mod folding;
+mod garbage;
 mod planner;
 mod scrub;
 mod workspace;

@@ -119,7 +119,8 @@ fn plan_parts<F: FileSystem>(
     for section in sections.iter().rev() {
         let may_contain = |entry| section.may_contain(key_hash, entry);
         let may_replace = may_contain(replacement);
-        if !may_replace && !may_contain(update) {
+        // The directory halves the false positives of the many sections without updates.
+        if !(may_replace || may_contain(update) && section.has_updates()) {
             continue;
         }
         let has_members = may_replace || may_contain(members);

@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 use tercet_data::effect::ElementCounts;
 use tercet_log::HashRange;
 
+use super::Section;
 use crate::format::read_u32;
+use crate::fs::FileSystem;
 
 pub const FENCE_LENGTH: usize = 9;
 
@@ -36,6 +38,10 @@ pub fn encode_fence(
     output.extend_from_slice(&end_offset.to_le_bytes()[..5]);
 }
 
+fn get_end_offset(&[.., a, b, c, d, e]: &[u8; FENCE_LENGTH]) -> u64 {
+    u64::from_le_bytes([a, b, c, d, e, 0, 0, 0])
+}
+
 pub struct Fences<'a>(pub &'a [[u8; FENCE_LENGTH]]);
 
 impl Fences<'_> {
@@ -52,12 +58,27 @@ impl Fences<'_> {
 
     /// The offsets of `blocks` in the section. Indexes past the last block are ignored.
     pub fn get_extent(&self, blocks: Range<usize>) -> Range<u64> {
-        let get_start = |index: usize| {
-            self.0[..index.min(self.0.len())]
-                .last()
-                .map_or(0, |&[.., a, b, c, d, e]| u64::from_le_bytes([a, b, c, d, e, 0, 0, 0]))
-        };
+        let get_start =
+            |index: usize| self.0[..index.min(self.0.len())].last().map_or(0, get_end_offset);
         get_start(blocks.start)..get_start(blocks.end)
+    }
+}
+
+impl<F: FileSystem> Section<F> {
+    /// Whether a key has effects that apply to its value in an older section.
+    #[inline]
+    pub fn has_updates(&self) -> bool {
+        self.contents().replacement_count < self.contents().key_count
+    }
+
+    /// Returns the file offsets of the block at `offset` of the section, and the hash of its last key
+    /// with only the top 31 bits. The fences are not verified, so the result serves only estimates.
+    pub fn find_block(&self, offset: u64) -> Option<(Range<u64>, u64)> {
+        let fences = self.get_fences();
+        let index = fences.0.partition_point(|fence| get_end_offset(fence) <= offset);
+        let hash_prefix = u64::from(read_u32(fences.0.get(index)?, 0) & !1) << 32;
+        let (extent, start) = (fences.get_extent(index..index + 1), self.contents().data_offset);
+        (!extent.is_empty()).then_some((start + extent.start..start + extent.end, hash_prefix))
     }
 }
 

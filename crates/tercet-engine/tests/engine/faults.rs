@@ -155,8 +155,11 @@ fn compaction_continues_past_a_corrupt_slot() {
     let mut node = create_populated_node(&disk);
     disk.corrupt_byte(&find_file(&disk, "run-").0, 100);
     let checkpoint_count = node.engine.get_statistics().checkpoint_count;
-    node.commit(2, generate_sets(0..200)).unwrap();
-    node.flush();
+    // Only slots with garbage are checkpointed.
+    for slot in [1, 2, 2] {
+        node.commit(slot, generate_sets(0..200)).unwrap();
+        node.flush();
+    }
     assert_eq!(node.engine.get_corrupt_slots(), [1]);
     assert!(node.engine.get_statistics().checkpoint_count > checkpoint_count);
     assert_eq!(node.read_keyspace(2).unwrap().len(), 200);

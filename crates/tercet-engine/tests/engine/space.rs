@@ -2,8 +2,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tercet_data::effect::{Opcode, encode_clear};
 use tercet_engine::EngineConfig;
-use tercet_log::Epoch;
 use tercet_log::durable::LogWrite;
+use tercet_log::{Epoch, HashRange};
 use tercet_simdisk::{SimulatedDisk, SimulatedFileSystem};
 
 use crate::support::*;
@@ -324,4 +324,86 @@ fn zeros_are_compressed_among_incompressible_values() {
     node.flush();
     let run_bytes = node.engine.get_statistics().run_bytes;
     assert!(run_bytes < 500 * 4000 + (1 << 20), "run_bytes {run_bytes}");
+}
+
+/// Writes 1,000-byte values to 16 slots, and returns the run bytes written for each byte logged.
+fn measure_amplification(
+    node: &mut TestNode<SimulatedFileSystem>,
+    keys: impl Iterator<Item = u64>,
+) -> f64 {
+    let before = node.engine.get_statistics();
+    for keys in Vec::from_iter(keys).chunks(128) {
+        for slot in 0..16 {
+            let generate_set =
+                |key: &u64| encode_set(&key.to_string(), &generate_bytes(*key, 1000));
+            node.commit(
+                slot,
+                keys.iter().filter(|&key| key % 16 == u64::from(slot)).map(generate_set),
+            )
+            .unwrap();
+        }
+        node.run_background_steps().unwrap();
+    }
+    let after = node.engine.get_statistics();
+    (after.run_written_bytes_total - before.run_written_bytes_total) as f64
+        / (after.appended_bytes_total - before.appended_bytes_total) as f64
+}
+
+fn open_large_node() -> TestNode<SimulatedFileSystem> {
+    let config = EngineConfig {
+        memtable_bytes: 256 << 10,
+        max_unflushed_wal_bytes: 1 << 20,
+        compaction_step_bytes: 512 << 10,
+        ..create_config()
+    };
+    TestNode::open(SimulatedDisk::new(0).mount(), config).unwrap()
+}
+
+#[test]
+fn new_keys_are_merged_once_and_overwrites_checkpointed_at_the_budget() {
+    const KEY_COUNT: u64 = 40_000;
+    let (mut node, mut random) = (open_large_node(), ChaCha8Rng::seed_from_u64(0));
+    let amplification = measure_amplification(&mut node, 0..KEY_COUNT);
+    assert!(amplification < 2.0, "amplification {amplification}");
+    let keys = (0..2 * KEY_COUNT).map(|_| random.random_range(0..KEY_COUNT));
+    let amplification = measure_amplification(&mut node, keys);
+    assert!(amplification < 3.4, "amplification {amplification}");
+    let run_bytes = node.engine.get_statistics().run_bytes;
+    assert!(run_bytes < KEY_COUNT * 1550, "run_bytes {run_bytes}");
+}
+
+#[test]
+fn keys_that_a_sample_found_live_are_reclaimed_once_deleted() {
+    const KEY_COUNT: u64 = 8000;
+    let mut node = open_large_node();
+    measure_amplification(&mut node, 0..KEY_COUNT);
+    assert_eq!(node.engine.get_statistics().checkpoint_count, 0);
+    for slot in 0..16 {
+        let keys = (u64::from(slot)..KEY_COUNT / 2).step_by(16);
+        node.commit(slot, keys.map(|key| encode_delete(&key.to_string()))).unwrap();
+    }
+    (0..2).for_each(|_| node.flush());
+    let run_bytes = node.engine.get_statistics().run_bytes;
+    assert!(run_bytes < KEY_COUNT / 2 * 1550, "run_bytes {run_bytes}");
+}
+
+#[test]
+fn slot_with_updates_is_merged_early_and_alone() {
+    let mut node = open_large_node();
+    let mut max_read_bytes = 0;
+    for round in 0..40 {
+        let effects = encode_effects("board", |encoder| {
+            (round == 0).then(|| encoder.put_empty_value(Opcode::PutSortedSet, None));
+            encoder.set_score(&generate_bytes(round, 20), 1.0);
+        });
+        node.commit(16, [effects]).unwrap();
+        let amplification = measure_amplification(&mut node, round * 256..(round + 1) * 256);
+        assert!(amplification < 1.2, "amplification {amplification} in round {round}");
+        let old_bytes = node.engine.get_statistics().run_read_bytes_total;
+        collect_fetch(&node.engine, create_request(16, select_key("board", HashRange::ALL)))
+            .unwrap();
+        max_read_bytes =
+            max_read_bytes.max(node.engine.get_statistics().run_read_bytes_total - old_bytes);
+    }
+    assert!(max_read_bytes <= 12 * 4096, "max_read_bytes {max_read_bytes}");
 }

@@ -44,12 +44,13 @@ impl LagLimit {
     pub fn start_tick(&mut self, lag_bytes: usize) {
         let tick_bytes = std::mem::take(&mut self.tick_bytes);
         if lag_bytes < WAIT_LAG_BYTES / 2 || tick_bytes > self.mean_tick_bytes {
-            self.mean_tick_bytes =
-                (self.mean_tick_bytes * (AVERAGED_TICK_COUNT - 1) + tick_bytes) / AVERAGED_TICK_COUNT;
+            self.mean_tick_bytes = (self.mean_tick_bytes * (AVERAGED_TICK_COUNT - 1) + tick_bytes)
+                / AVERAGED_TICK_COUNT;
         }
         let limits = zip(self.get_min_tick_bytes(), [SHORT_TICK_COUNT, LONG_TICK_COUNT]);
         for (surplus, (min_bytes, tick_count)) in zip(&mut self.surplus_bytes, limits) {
-            *surplus = (*surplus + tick_bytes).saturating_sub(min_bytes).min(tick_count * min_bytes);
+            *surplus =
+                (*surplus + tick_bytes).saturating_sub(min_bytes).min(tick_count * min_bytes);
         }
     }
 

@@ -53,8 +53,9 @@ impl Writer {
             self.trim_append_times(index, now);
             let set = &mut self.replica_sets.sets[index as usize];
             set.is_changed = false;
-            let has_lagging_replica = (set.key.iter().filter_map(|&node| self.links.get_outbox(node)))
-                .any(|outbox| outbox.delays_writes(self.uncommitted_bytes, now));
+            let has_lagging_replica =
+                (set.key.iter().filter_map(|&node| self.links.get_outbox(node)))
+                    .any(|outbox| outbox.delays_writes(self.uncommitted_bytes, now));
             if set.update_capacity(has_lagging_replica, now) {
                 self.capacity_changes.insert(set.key, set.capacity);
             }
