@@ -45,11 +45,45 @@ pub enum HandoffPhase {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Handoff {
     pub target: NodeId,
-    /// When the target reports that it is ready. `None`: once the hot keys that fit are resident, or
-    /// all keys in a cluster without their lists. Otherwise also once this time has passed and the
-    /// keys that cannot be served cold are resident. Zero: at once.
+    /// The stored form of [`Self::get_preload`].
     pub preload_timeout: Option<Duration>,
     pub phase: HandoffPhase,
+}
+
+/// What the target of a handoff loads before it reports that it is ready.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Preload {
+    Nothing,
+    /// The keys that cannot be served cold.
+    LargeKeys,
+    /// Also the hot keys that fit, or all keys in a cluster without their lists.
+    HotKeys,
+    /// All keys if they fit, and otherwise the hot keys. Only in a cluster with their lists.
+    AllKeys,
+}
+
+impl Preload {
+    /// How long the target waits for more than the large keys.
+    pub fn get_timeout(self) -> Option<Duration> {
+        match self {
+            Self::Nothing => Some(Duration::ZERO),
+            Self::LargeKeys => Some(Duration::from_millis(1)),
+            Self::HotKeys => None,
+            Self::AllKeys => Some(Duration::MAX),
+        }
+    }
+
+    pub fn is_urgent(self) -> bool {
+        self < Self::HotKeys
+    }
+}
+
+impl Handoff {
+    pub fn get_preload(self) -> Preload {
+        let mut preloads = [Preload::Nothing, Preload::HotKeys, Preload::AllKeys].into_iter();
+        let preload = preloads.find(|preload| preload.get_timeout() == self.preload_timeout);
+        preload.unwrap_or(Preload::LargeKeys)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -185,6 +185,11 @@ impl ControllerClient {
         self.send_request(Request::Rebalance).await;
     }
 
+    /// Returns once the nodes are draining, and their shares are reassigned.
+    pub async fn remove_nodes(&self, nodes: Vec<NodeId>) {
+        self.send_request(Request::RemoveNodes(nodes)).await;
+    }
+
     pub async fn replace_controller(
         &self,
         old_address: String,

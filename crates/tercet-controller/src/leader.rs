@@ -317,6 +317,10 @@ impl Leader {
                 self.planner.lock().request_rebalance();
                 self.commit_command(None).await?
             }
+            Request::RemoveNodes(nodes) => {
+                self.planner.lock().request_removal(nodes);
+                self.commit_command(None).await?
+            }
             Request::ReplaceController { old_address, new_address } => self
                 .node
                 .clone()

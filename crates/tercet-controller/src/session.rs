@@ -102,6 +102,7 @@ fn check_not_superseded(
     use ClientCommand::{SetDraining, SetMovesFrozen};
     if let Request::Execute(SetDraining { incarnation: None, .. } | SetMovesFrozen(_))
     | Request::Rebalance
+    | Request::RemoveNodes(_)
     | Request::ReplaceController { .. } = request
     {
         let count = &leader.operator_request_count;

@@ -50,7 +50,7 @@ enum Command {
     Status(admin::StatusArgs),
     /// Exit with status 0 only if the next node of a rolling restart can be stopped now
     CheckRestart(admin::ConnectionArgs),
-    /// Move all slots off a compute or storage node
+    /// Move all slots off compute or storage nodes
     Drain(admin::DrainArgs),
     /// Spread the slots evenly over the nodes
     Rebalance(admin::RebalanceArgs),

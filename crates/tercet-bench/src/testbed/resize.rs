@@ -52,11 +52,11 @@ impl Resize {
             }
             drained_nodes.extend(nodes.iter().skip(count.into()));
         }
-        for &index in &drained_nodes[old_count..] {
-            cluster.run_command(&["drain", "--no-wait", &cluster.node(index).address]);
-        }
         if drained_nodes.len() > old_count {
-            cluster.run_command(&["rebalance", "--no-wait"]);
+            let addresses =
+                drained_nodes[old_count..].iter().map(|&index| &*cluster.node(index).address);
+            let arguments = ["drain", "--permanent", "--no-wait"].into_iter().chain(addresses);
+            cluster.run_command(&Vec::from_iter(arguments));
         }
     }
 }

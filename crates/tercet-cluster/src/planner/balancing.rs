@@ -5,13 +5,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tercet_log::{NodeId, Time};
+use tercet_log::{NodeId, SLOT_COUNT, SlotRange, Time};
 
 use super::Round;
-use super::distribution::{Tolerance, balance_ranges};
+use super::distribution::{Tolerance, balance_ranges, scatter_ranges};
 use super::membership::REMOVAL_DELAY;
 use super::timers::ConditionTimers;
-use crate::{LeaderCommand, Topology};
+use crate::{ClientCommand, Command, LeaderCommand, Topology};
 
 const BALANCE_INTERVAL: Duration = Duration::from_secs(5);
 /// How long load must be imbalanced before slots move, so that a burst moves none.
@@ -33,6 +33,9 @@ pub struct BalancePlanner {
     imbalance_time: Option<Time>,
     /// Nodes that are still receiving their first share of the slots.
     joining_nodes: BTreeSet<NodeId>,
+    requested_removals: BTreeSet<NodeId>,
+    /// Draining nodes that an operator has removed, and so will keep running until they are drained.
+    removed_nodes: BTreeSet<NodeId>,
 }
 
 impl BalancePlanner {
@@ -44,6 +47,14 @@ impl BalancePlanner {
 
     pub fn is_joining(&self, node: NodeId) -> bool {
         self.joining_nodes.contains(&node)
+    }
+
+    pub fn request_removal(&mut self, nodes: Vec<NodeId>) {
+        self.requested_removals.extend(nodes);
+    }
+
+    pub fn is_removed(&self, node: NodeId) -> bool {
+        self.removed_nodes.contains(&node)
     }
 
     /// Returns whether any preferred node changes.
@@ -60,13 +71,48 @@ impl BalancePlanner {
         self.joining_nodes.retain(|node| incomplete_nodes.contains(node));
 
         let command_count = round.commands.len();
-        self.reassign_absent_shares(round, &preferred_nodes);
+        self.remove_nodes(round);
+        if round.commands.len() == command_count {
+            self.reassign_absent_shares(round, &preferred_nodes);
+        }
         if round.commands.len() == command_count && !topology.are_moves_frozen {
             self.balance_nodes(round, &preferred_nodes, incomplete_nodes.is_empty());
         }
         self.absent_nodes.finish_round(round.now);
         self.pending_nodes.finish_round(round.now);
         round.commands.len() > command_count
+    }
+
+    /// One commit drains the nodes and reassigns their shares, so that each slot moves only once.
+    fn remove_nodes(&mut self, round: &mut Round) {
+        let Round { topology, weights, .. } = *round;
+        (self.removed_nodes)
+            .retain(|id| topology.compute_nodes.get(id).is_some_and(|node| node.is_draining));
+        let nodes = std::mem::take(&mut self.requested_removals);
+        if nodes.is_empty() {
+            return;
+        }
+        for &node in &nodes {
+            let command = ClientCommand::SetDraining { node, incarnation: None, is_draining: true };
+            round.commands.push(Command::Client(command));
+        }
+        let mut ranges = topology.slots.project(|placement| Some(placement.preferred_node));
+        // In slot order, so that the remaining nodes get the slots around their own.
+        let remaining_nodes = &find_active_nodes(topology) - &nodes;
+        let mut shares = BTreeMap::from_iter(remaining_nodes.into_iter().map(|id| (id, (0, 0.0))));
+        for &(range, node) in &ranges {
+            shares.entry(node).and_modify(|(first_slot, load)| {
+                *first_slot = if *load == 0.0 { range.first } else { *first_slot };
+                *load += weights.get_weight(range);
+            });
+        }
+        let mut candidates = Vec::from_iter(shares.iter().map(|(&node, &(_, load))| (node, load)));
+        candidates.sort_by_key(|(node, _)| shares[node].0);
+        ranges.retain(|(_, node)| nodes.contains(node));
+        for (range, node) in scatter_ranges(&ranges, candidates, weights) {
+            round.push_command(LeaderCommand::SetPreferredNode { range, node });
+        }
+        self.removed_nodes.extend(nodes);
     }
 
     /// A node without slots replaces an absent one, as when that has restarted at another address.
@@ -138,11 +184,41 @@ impl BalancePlanner {
         if has_new_node || !transfers.is_empty() {
             self.balanced_nodes = active_nodes;
         }
-        for (range, node) in transfers {
+        for (range, node) in alternate_zones(topology, transfers, preferred_nodes) {
             self.joining_nodes.extend(Some(node).filter(|node| !preferred_nodes.contains(node)));
             round.push_command(LeaderCommand::SetPreferredNode { range, node });
         }
     }
+}
+
+/// Exchanges the ranges of the nodes that get their first ones, so that their zones alternate in slot
+/// order. Each replica set then has owners in every zone, which share its reads and replace each other.
+fn alternate_zones(
+    topology: &Topology,
+    mut transfers: Vec<(SlotRange, NodeId)>,
+    preferred_nodes: &BTreeSet<NodeId>,
+) -> Vec<(SlotRange, NodeId)> {
+    let mut first_slots = BTreeMap::new();
+    for &(range, node) in transfers.iter().filter(|(_, node)| !preferred_nodes.contains(node)) {
+        first_slots.entry(node).or_insert(range.first);
+    }
+    let mut zones = BTreeMap::<_, Vec<_>>::new();
+    for &node in first_slots.keys() {
+        zones.entry(&topology.compute_nodes[&node].zone).or_default().push(node);
+    }
+    let mut alternating_nodes = Vec::from_iter(zones.values().flat_map(|nodes| {
+        (0..).zip(nodes).map(|(index, &node)| ((2 * index + 1) * SLOT_COUNT / nodes.len(), node))
+    }));
+    alternating_nodes.sort_by_key(|&(position, _)| position);
+    let mut nodes = Vec::from_iter(first_slots.keys().copied());
+    nodes.sort_by_key(|node| first_slots[node]);
+    let replacements = BTreeMap::from_iter(
+        nodes.into_iter().zip(alternating_nodes.into_iter().map(|(_, node)| node)),
+    );
+    for (_, node) in &mut transfers {
+        *node = replacements.get(node).copied().unwrap_or(*node);
+    }
+    transfers
 }
 
 fn find_active_nodes(topology: &Topology) -> BTreeSet<NodeId> {

@@ -7,13 +7,15 @@ use tercet_log::{NodeId, SLOT_COUNT, Slot, SlotRange};
 use super::weights::SlotWeights;
 use crate::push_range;
 
-/// How many storage nodes share the slots of one that is replaced. More would copy them faster, but
+/// How many nodes share the slots of one that is replaced or removed. More would copy them faster, but
 /// each adds a range, and connections to its owner.
 const MAX_RECIPIENTS_PER_SOURCE: usize = 8;
 /// A transfer of the whole difference between two nodes would only exchange their loads.
 const MAX_TRANSFER_FRACTION: f64 = 0.75;
 /// A slot is hot if it outweighs this many average slots, and this many of it exceed a mean load.
 const HOT_SLOT_FACTOR: f64 = 4.0;
+/// How many ranges on each side of a recipient's are searched for its next donor.
+const NEARBY_RANGE_COUNT: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tolerance {
@@ -32,20 +34,21 @@ impl Tolerance {
 }
 
 /// Assigns `ranges`, each tagged with the node that it leaves, to the least loaded `candidates`
-/// so that those end with equal loads. The result is empty if `candidates` is.
+/// so that those end with equal loads. Both are used in their given order. The result is empty if
+/// `candidates` is.
 pub fn scatter_ranges(
     ranges: &[(SlotRange, NodeId)],
     candidates: impl IntoIterator<Item = (NodeId, f64)>,
     weights: &SlotWeights,
 ) -> Vec<(SlotRange, NodeId)> {
     let source_count = ranges.iter().map(|(_, source)| source).collect::<BTreeSet<_>>().len();
-    let mut candidates: Vec<_> = candidates.into_iter().collect();
-    candidates.sort_by(|left, right| left.1.total_cmp(&right.1));
+    let mut candidates: Vec<_> = candidates.into_iter().enumerate().collect();
+    candidates.sort_by(|(_, left), (_, right)| left.1.total_cmp(&right.1));
     candidates.truncate(source_count * MAX_RECIPIENTS_PER_SOURCE);
 
     let mut total: f64 = ranges.iter().map(|&(range, _)| weights.get_weight(range)).sum();
-    total += candidates.iter().map(|(_, load)| load).sum::<f64>();
-    while let Some(&(_, load)) = candidates.last()
+    total += candidates.iter().map(|(_, (_, load))| load).sum::<f64>();
+    while let Some(&(_, (_, load))) = candidates.last()
         && candidates.len() > 1
         && load >= total / candidates.len() as f64
     {
@@ -53,11 +56,13 @@ pub fn scatter_ranges(
         candidates.pop();
     }
 
+    candidates.sort_by_key(|&(position, _)| position);
+
     let mut assignments = Vec::new();
     let mut unassigned: Vec<_> = ranges.iter().rev().map(|&(range, _)| range).collect();
     // The rounding error of each recipient carries over to the next.
     let mut quota = 0.0;
-    for (index, &(node, load)) in candidates.iter().enumerate() {
+    for (index, &(_, (node, load))) in candidates.iter().enumerate() {
         let is_last = index + 1 == candidates.len();
         quota += if is_last { f64::INFINITY } else { total / candidates.len() as f64 - load };
         while let Some(&range) = unassigned.last()
@@ -118,22 +123,42 @@ pub fn balance_ranges(
 ) -> Vec<(SlotRange, NodeId)> {
     let mut shares: BTreeMap<_, _> =
         nodes.into_iter().map(|node| (node, Share::default())).collect();
+    let mut holders = BTreeMap::new();
     for &(range, node) in ranges {
         if let Some(share) = shares.get_mut(&node) {
+            holders.insert(range.first, node);
             share.load += weights.get_weight(range);
             share.ranges.push(range);
         }
     }
-    let mean = shares.values().map(|share| share.load).sum::<f64>() / shares.len() as f64;
+    let mean = compute_attainable_mean(&shares, weights);
     let by_load = shares.iter().map(|(&node, share)| (share.get_sort_key(), node)).collect();
     let max_deviation = mean * tolerance.get_fraction();
     let mut balancer =
-        Balancer { weights, shares, by_load, mean, max_deviation, transfers: Vec::new() };
+        Balancer { weights, shares, holders, by_load, mean, max_deviation, transfers: Vec::new() };
     balancer.separate_hot_slots();
     for (_, node) in balancer.by_load.clone() {
         balancer.correct_node(node);
     }
     balancer.transfers
+}
+
+/// The mean load, without the slots that exceed it and a node for each. Counting them would set a goal
+/// that the other slots cannot meet, and so leave the last nodes empty.
+fn compute_attainable_mean(shares: &BTreeMap<NodeId, Share>, weights: &SlotWeights) -> f64 {
+    let slots = shares.values().flat_map(|share| &share.ranges).flat_map(|range| range.iter());
+    let mut slot_weights =
+        Vec::from_iter(slots.map(|slot| weights.get_weight(SlotRange::new(slot, slot))));
+    slot_weights.sort_by(f64::total_cmp);
+    let (mut total, mut node_count) =
+        (shares.values().map(|share| share.load).sum::<f64>(), shares.len());
+    while let Some(weight) = slot_weights.pop()
+        && node_count > 1
+        && weight > total / node_count as f64
+    {
+        (total, node_count) = (total - weight, node_count - 1);
+    }
+    total / node_count as f64
 }
 
 #[derive(Default)]
@@ -152,6 +177,8 @@ impl Share {
 struct Balancer<'a> {
     weights: &'a SlotWeights,
     shares: BTreeMap<NodeId, Share>,
+    /// The node of each range of `shares`, by its first slot.
+    holders: BTreeMap<Slot, NodeId>,
     by_load: BTreeSet<(u64, NodeId)>,
     mean: f64,
     max_deviation: f64,
@@ -195,15 +222,15 @@ impl Balancer<'_> {
         while sign * self.get_deviation(node) > self.max_deviation / 4.0 {
             let partner = if is_donor { self.by_load.first() } else { self.by_load.last() };
             let Some(&(_, partner)) = partner else { return };
+            if !is_donor && self.transfer_nearby_range(node, partner) {
+                continue;
+            }
             let partner_margin = -sign * self.get_deviation(partner);
             if partner_margin < -self.max_deviation / 4.0 && is_donor {
                 return;
             }
-            // The partner may cross the mean, within the tolerance. Otherwise a node that joins a
-            // large cluster would get a tiny range from every other node.
-            let overshoot = self.max_deviation * 0.625;
-            let limit = partner_margin + if partner_margin < overshoot { overshoot } else { 0.0 };
-            let weight = limit.min(sign * self.get_deviation(node));
+            let weight =
+                self.get_transfer_limit(partner_margin).min(sign * self.get_deviation(node));
             let (donor, recipient) = if is_donor { (node, partner) } else { (partner, node) };
             if self.transfer_range(donor, recipient, weight) {
                 continue;
@@ -214,6 +241,27 @@ impl Balancer<'_> {
             // The heaviest node cannot be divided, as with one hot slot. The next one may be.
             self.by_load.pop_last();
         }
+    }
+
+    /// A partner that is `margin` from the mean may cross it, within the tolerance. Otherwise a node
+    /// that joins a large cluster would get a tiny range from every other node.
+    fn get_transfer_limit(&self, margin: f64) -> f64 {
+        let overshoot = self.max_deviation * 0.625;
+        margin + if margin < overshoot { overshoot } else { 0.0 }
+    }
+
+    /// Takes a range from the nearest donor that has at least half of the surplus of `heaviest_node`.
+    /// Nearby slots have the same replicas, so they need no further connections.
+    fn transfer_nearby_range(&mut self, recipient: NodeId, heaviest_node: NodeId) -> bool {
+        let Some(&own_range) = self.shares[&recipient].ranges.first() else { return false };
+        let before = self.holders.range(..own_range.first).rev().take(NEARBY_RANGE_COUNT);
+        let after = self.holders.range(own_range.last..).take(NEARBY_RANGE_COUNT);
+        let min_margin = self.get_deviation(heaviest_node) / 2.0;
+        let donors = (before.enumerate().chain(after.enumerate()))
+            .filter(|&(_, (_, &node))| self.get_deviation(node) > min_margin.max(0.0));
+        let Some((_, (_, &donor))) = donors.min() else { return false };
+        let limit = self.get_transfer_limit(self.get_deviation(donor));
+        self.transfer_range(donor, recipient, limit.min(-self.get_deviation(recipient)))
     }
 
     /// Moves one range of about `weight` or less. Returns `false` if none improves the balance.
@@ -232,13 +280,11 @@ impl Balancer<'_> {
                 if let Some((part, remainder)) = split_range(range, end, weight, self.weights)
                     && self.weights.get_weight(part) <= difference * MAX_TRANSFER_FRACTION
                 {
-                    let is_adjacent = |other: &&SlotRange| {
-                        other.last + 1 == part.first || part.last + 1 == other.first
-                    };
-                    let merge_count =
-                        self.shares[&recipient].ranges.iter().filter(is_adjacent).count();
+                    let distances = (self.shares[&recipient].ranges.iter())
+                        .map(|other| other.first.max(part.first) - other.last.min(part.last));
+                    let merge_count = distances.clone().filter(|&distance| distance == 1).count();
                     let added_range_count = isize::from(remainder.is_some()) - merge_count as isize;
-                    let cost = (added_range_count, range.slot_count(), end);
+                    let cost = (added_range_count, distances.min(), range.slot_count(), end);
                     options.push((cost, part));
                 }
             }
@@ -250,6 +296,14 @@ impl Balancer<'_> {
 
     fn record_transfer(&mut self, part: SlotRange, donor: NodeId, recipient: NodeId) {
         let part_weight = self.weights.get_weight(part);
+        self.holders.insert(part.first, recipient);
+        if self.shares[&donor]
+            .ranges
+            .iter()
+            .any(|range| range.contains(part.last) && range.last > part.last)
+        {
+            self.holders.insert(part.last + 1, donor);
+        }
         self.update_share(donor, |share| {
             let index = share.ranges.iter().position(|range| range.contains(part.first));
             let range = share.ranges.swap_remove(index.expect("the donor has `part`"));

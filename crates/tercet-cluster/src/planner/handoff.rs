@@ -10,17 +10,14 @@ use super::Round;
 use super::balancing::BalancePlanner;
 use super::degradation::DegradationDetector;
 use super::liveness::Process;
+use super::preloads::{HandoffStarter, would_preload_cold_keys};
 use super::recipients::{Fallback, Loads, select_recipients};
 use super::timers::ConditionTimers;
-use crate::{
-    ClientCommand, Command, ComputeReport, Handoff, HandoffPhase, LeaderCommand, Placement,
-};
+use crate::{ClientCommand, Command, Handoff, HandoffPhase, LeaderCommand, Placement, Preload};
 
 /// After this the target fences the old owner and waits for its lease, as in a takeover.
 /// It restarts while the owner reports a delayed release, unless that owner is being evacuated.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The target waits only for the keys that it cannot serve cold.
-const URGENT_PRELOAD_TIMEOUT: Duration = Duration::from_millis(1);
 /// It restarts while the target is loading hot keys, because the target limits that wait.
 const MAX_PRELOAD_DURATION: Duration = Duration::from_secs(600);
 /// How long a preload continues without a reason, or without its target's session. A new leader
@@ -54,8 +51,9 @@ impl HandoffPlanner {
         self.record_absences(round);
         let targets = self.find_return_targets(round);
         if !balancing.plan_commands(round) {
-            evacuate_nodes(round, degradation);
-            return_slots(round, &targets, balancing, degradation);
+            let starter = &mut HandoffStarter::new(round);
+            evacuate_nodes(round, starter, balancing, degradation);
+            return_slots(round, starter, &targets, balancing, degradation);
         }
     }
 
@@ -133,7 +131,12 @@ impl HandoffPlanner {
 }
 
 /// Hands off all slots of draining and of slow nodes.
-fn evacuate_nodes(round: &mut Round, degradation: &DegradationDetector) {
+fn evacuate_nodes(
+    round: &mut Round,
+    starter: &mut HandoffStarter,
+    balancing: &BalancePlanner,
+    degradation: &DegradationDetector,
+) {
     let Round { topology, liveness, .. } = *round;
     let nodes = &topology.compute_nodes;
     if !nodes.keys().any(|&id| is_leaving(round, degradation, id)) {
@@ -159,10 +162,15 @@ fn evacuate_nodes(round: &mut Round, degradation: &DegradationDetector) {
             {
                 continue;
             }
-            let is_urgent = degradation.is_evacuating(placement.assigned_owner.node);
-            start_handoff(round, range, target, is_urgent);
-            if is_urgent {
+            let owner = placement.assigned_owner.node;
+            if degradation.is_evacuating(owner) {
+                starter.start_handoff(round, range, target, Preload::LargeKeys);
                 skip_preload(round, range, target, &successors);
+            } else if balancing.is_removed(owner) {
+                starter.start_handoff(round, range, target, Preload::AllKeys);
+            } else {
+                // The process may be about to stop.
+                starter.start_handoff(round, range, target, Preload::HotKeys);
             }
         }
     }
@@ -188,6 +196,7 @@ fn skip_preload(
 
 fn return_slots(
     round: &mut Round,
+    starter: &mut HandoffStarter,
     targets: &BTreeMap<NodeId, bool>,
     balancing: &BalancePlanner,
     degradation: &DegradationDetector,
@@ -220,7 +229,8 @@ fn return_slots(
         (is_required || (has_clients && !topology.are_moves_frozen)).then_some((target, is_urgent))
     });
     for (range, (target, is_urgent)) in returns {
-        start_handoff(round, range, target, is_urgent);
+        let max_preload = if is_urgent { Preload::LargeKeys } else { Preload::AllKeys };
+        starter.start_handoff(round, range, target, max_preload);
     }
 }
 
@@ -235,7 +245,7 @@ fn is_handoff_needed(
     placement: &Placement,
     handoff: Handoff,
 ) -> bool {
-    let is_frozen = round.topology.are_moves_frozen && handoff.preload_timeout.is_none();
+    let is_frozen = round.topology.are_moves_frozen && !handoff.get_preload().is_urgent();
     let owner = placement.assigned_owner.node;
     let is_connected = round.liveness.get_compute_health(owner).is_connected;
     is_leaving(round, degradation, owner)
@@ -256,42 +266,8 @@ fn is_handoff_suitable(
         && (!target.is_degraded || nodes[&source].is_draining);
     // The source's first report can arrive after the handoff has started.
     let report = round.liveness.get_compute_health(source).report;
-    let is_too_slow = handoff.preload_timeout.is_none()
-        && (degradation.is_evacuating(source) || would_preload_cold_keys(round, report));
+    let is_too_slow = !handoff.get_preload().is_urgent()
+        && (degradation.is_evacuating(source)
+            || report.is_some_and(|report| would_preload_cold_keys(round, report)));
     accepts_slots && !is_too_slow && !round.liveness.is_target_blocked(handoff.target, placement)
-}
-
-fn start_handoff(round: &mut Round, range: SlotRange, target: NodeId, is_urgent: bool) {
-    for (range, placement) in round.topology.slots.iter_range(range) {
-        let owner = placement.assigned_owner;
-        let report = round.liveness.get_compute_health(owner.node).report;
-        let preload_timeout = select_preload_timeout(
-            report,
-            range,
-            is_urgent || would_preload_cold_keys(round, report),
-        );
-        let epoch = owner.epoch;
-        round.push_command(LeaderCommand::StartHandoff { range, epoch, target, preload_timeout });
-    }
-}
-
-/// A preload is worth its time only if it spares clients fetches that they do not have now.
-fn select_preload_timeout(
-    owner_report: Option<&ComputeReport>,
-    range: SlotRange,
-    is_urgent: bool,
-) -> Option<Duration> {
-    let is_cold = owner_report.filter(|report| !report.is_brief).is_some_and(|report| {
-        !report.slots.iter().any(|load| range.contains(load.slot) && load.memory_bytes > 0)
-    });
-    if is_cold { Some(Duration::ZERO) } else { is_urgent.then_some(URGENT_PRELOAD_TIMEOUT) }
-}
-
-/// Whether a target would mostly wait for keys that the owner does not hold either. Without lists of
-/// hot keys, it preloads all keys.
-fn would_preload_cold_keys(round: &Round, owner_report: Option<&ComputeReport>) -> bool {
-    owner_report.is_some_and(|report| match round.topology.has_hot_key_lists() {
-        true => report.is_cold,
-        false => report.partly_resident_slot_count > 0,
-    })
 }

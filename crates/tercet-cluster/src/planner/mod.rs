@@ -13,6 +13,7 @@ mod latency_statistics;
 mod liveness;
 mod membership;
 mod partition;
+mod preloads;
 mod read_replicas;
 mod recipients;
 mod registration;
@@ -182,6 +183,12 @@ impl Planner {
     /// Makes the next round balance with a low tolerance.
     pub fn request_rebalance(&mut self) {
         self.tolerance = Tolerance::Strict;
+    }
+
+    /// Makes the next round drain `nodes`, and give the shares of those that are compute nodes to the
+    /// remaining ones.
+    pub fn request_removal(&mut self, nodes: Vec<NodeId>) {
+        self.balancing.request_removal(nodes);
     }
 
     pub fn plan_commands(&mut self, now: Time, topology: &Topology) -> Vec<Command> {

@@ -4,6 +4,7 @@ mod balancing;
 mod detection;
 mod evacuation;
 mod failed_links;
+mod launch;
 mod mock_cluster;
 mod overload;
 mod read_replicas;

@@ -62,7 +62,7 @@ pub struct MockCluster {
     pub now: Time,
     pub nodes: BTreeMap<NodeId, MockNode>,
     pub slot_loads: BTreeMap<Slot, SlotLoad>,
-    /// Preloads without a timeout never end.
+    /// Only urgent preloads end.
     pub is_loading_stalled: bool,
     /// If set, learners report only these slots as ready.
     pub ready_learner_slots: Option<Vec<SlotRange>>,
@@ -289,8 +289,8 @@ impl MockCluster {
         let mut commands = Vec::new();
         for &(range, placement) in self.state.topology().slots.ranges() {
             let (actor, command) = match placement.handoff {
-                Some(Handoff { target, phase: HandoffPhase::Preloading, preload_timeout }) => {
-                    if self.is_loading_stalled && preload_timeout.is_none() {
+                Some(handoff @ Handoff { target, phase: HandoffPhase::Preloading, .. }) => {
+                    if self.is_loading_stalled && !handoff.get_preload().is_urgent() {
                         continue;
                     }
                     let (incarnation, ranges) = (self.nodes[&target].incarnation, vec![range]);

@@ -33,8 +33,8 @@ fn double_cluster(cluster: &mut MockCluster) -> Vec<NodeId> {
 fn assert_handoffs_wait(cluster: &MockCluster) {
     let topology = cluster.get_topology();
     let handoffs = topology.slots.ranges().iter().filter_map(|(_, placement)| placement.handoff);
-    let timeouts = Vec::from_iter(handoffs.map(|handoff| handoff.preload_timeout));
-    assert!(!timeouts.is_empty() && timeouts.iter().all(Option::is_none), "{timeouts:?}");
+    let preloads = Vec::from_iter(handoffs.map(|handoff| handoff.get_preload()));
+    assert!(preloads.iter().min().is_some_and(|preload| !preload.is_urgent()), "{preloads:?}");
 }
 
 fn set_moves_frozen(cluster: &mut MockCluster, is_frozen: bool) {

@@ -1,6 +1,7 @@
 //! The administrative commands that call the controller.
 
 mod disk_trust;
+mod drain;
 mod replica_recovery;
 mod status_text;
 
@@ -11,12 +12,12 @@ use anyhow::{Context, bail, ensure};
 use tercet_cluster::status::NodeState;
 use tercet_cluster::{ClientCommand, ClusterStatus};
 use tercet_controller_client::ControllerClient;
-use tercet_log::NodeId;
 use tercet_net::{Network, NetworkConfig, parse_address};
 use tercet_wire::ClusterVersion;
 use tokio::time::{sleep, timeout};
 
 pub use self::disk_trust::{TrustDisksArgs, run_trust_disks};
+pub use self::drain::{DrainArgs, run_drain};
 pub use self::replica_recovery::{RecoverReplicasArgs, run_recover_replicas};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -42,23 +43,6 @@ pub struct StatusArgs {
     /// Print JSON, which also lists every slot range
     #[arg(long)]
     pub json: bool,
-}
-
-#[derive(Clone, Debug, clap::Args)]
-pub struct DrainArgs {
-    /// Address or ID of a compute or storage node, as `tercet status` shows it
-    pub node: String,
-
-    /// Stop draining, so that the node gets slots again
-    #[arg(long)]
-    pub cancel: bool,
-
-    /// Return without waiting for the slots to move
-    #[arg(long)]
-    pub no_wait: bool,
-
-    #[command(flatten)]
-    pub connection: ConnectionArgs,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -103,41 +87,6 @@ pub fn run_check_restart(args: ConnectionArgs) -> anyhow::Result<()> {
         let reasons = if reasons.is_empty() { "A move of slots is due." } else { &reasons };
         ensure!(status.is_restart_safe(), "the cluster is not stable yet. {reasons}");
         Ok("One node can be restarted.".to_owned())
-    })
-}
-
-pub fn run_drain(args: DrainArgs) -> anyhow::Result<()> {
-    run_command(args.connection, async |admin| {
-        let status = admin.get_status().await?;
-        let NodeSummary { id: node, address, .. } = find_node(&status, &args.node)?;
-        let is_compute = status.compute_nodes.iter().any(|other| other.id == node);
-        let has_successor =
-            status.compute_nodes.iter().any(|other| other.id != node && is_in_service(other.state));
-        if is_compute && !has_successor && !args.cancel {
-            bail!("{address} cannot be drained: no other compute node can own its slots");
-        }
-        let command =
-            ClientCommand::SetDraining { node, incarnation: None, is_draining: !args.cancel };
-        admin.wait_for_answer(admin.client.execute_command(command)).await??;
-        if args.cancel {
-            return Ok(format!("{address} is no longer draining."));
-        }
-        if args.no_wait {
-            return Ok(format!("{address} is draining."));
-        }
-        admin
-            .poll_progress(|status| {
-                let NodeSummary { state, slot_count, .. } =
-                    find_node(status, &node.to_string()).ok()?;
-                (state == NodeState::Draining || (state == NodeState::Down && slot_count > 0))
-                    .then(|| format!("{address} has {slot_count} slots left."))
-            })
-            .await?;
-        let status = admin.get_status().await?;
-        if find_node(&status, &node.to_string()).is_ok_and(|node| is_in_service(node.state)) {
-            bail!("{address} stopped draining: it restarted, or the drain was cancelled");
-        }
-        Ok(format!("{address} is drained and can be stopped."))
     })
 }
 
@@ -267,37 +216,4 @@ impl AdminClient {
         }
         Ok(())
     }
-}
-
-fn is_in_service(state: NodeState) -> bool {
-    matches!(state, NodeState::Up | NodeState::Degraded)
-}
-
-struct NodeSummary<'a> {
-    id: NodeId,
-    address: &'a str,
-    state: NodeState,
-    slot_count: usize,
-}
-
-/// `name` is an ID or an address. Of several disks at one address, the running one is selected.
-fn find_node<'a>(status: &'a ClusterStatus, name: &str) -> anyhow::Result<NodeSummary<'a>> {
-    let compute_nodes = status
-        .compute_nodes
-        .iter()
-        .map(|node| (node.id, &node.address, node.state, node.slot_count));
-    let storage_nodes = status
-        .storage_nodes
-        .iter()
-        .map(|node| (node.id, &node.address, node.state, node.slot_count));
-    compute_nodes
-        .chain(storage_nodes)
-        .map(|(id, address, state, slot_count)| NodeSummary { id, address, state, slot_count })
-        .filter(|node| node.address == name || name.parse() == Ok(node.id.0))
-        .min_by_key(|node| matches!(node.state, NodeState::Down | NodeState::Replaced))
-        .with_context(|| {
-            format!(
-                "no compute or storage node has the address or ID {name:?}; see `tercet status`"
-            )
-        })
 }

@@ -61,6 +61,7 @@ enum OwnedTable {
     /// Its loading starts when the pending operations have completed.
     New {
         is_loaded: bool,
+        is_empty: bool,
     },
     Current,
     /// It was drained after the record at this position.
@@ -80,14 +81,14 @@ struct SlotState {
     /// The last epoch that its owner is known to have served and released.
     released_epoch: Option<Epoch>,
     is_successor: bool,
-    preload: Option<Preload>,
+    preload: Option<PreloadState>,
     /// The slot is in `changed_slots`.
     is_changed: bool,
 }
 
 /// The target's side of a handoff.
 #[derive(Clone, Copy, Debug)]
-struct Preload {
+struct PreloadState {
     /// The owner's epoch. A new one needs another report.
     epoch: Epoch,
     start_time: Time,

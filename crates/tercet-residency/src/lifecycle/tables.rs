@@ -1,13 +1,11 @@
 //! Moves each slot's table between the scheduler, which follows it, and the front end.
 
-use std::time::Duration;
-
-use tercet_cluster::{ClientCommand, HandoffPhase, Placement};
+use tercet_cluster::{ClientCommand, Handoff, HandoffPhase, Placement, Preload};
 use tercet_data::SlotTable;
 use tercet_log::message::NoticeKind;
 use tercet_log::{LogPosition, Slot, SlotRange, Time};
 
-use super::{ClaimStep, Lifecycle, OwnedTable, Phase, Preload, SlotState, TableOperation};
+use super::{ClaimStep, Lifecycle, OwnedTable, Phase, PreloadState, SlotState, TableOperation};
 use crate::MemoryStatus;
 use crate::scheduler::Goal;
 
@@ -19,7 +17,8 @@ impl Lifecycle {
 
     pub(super) fn install_table(&mut self, slot: Slot, table: Box<SlotTable>) {
         self.scheduler.remove_slot(slot);
-        self.get_changed_state(slot).table = OwnedTable::New { is_loaded: table.is_loaded() };
+        let (is_loaded, is_empty) = (table.is_loaded(), table.key_count() == 0);
+        self.get_changed_state(slot).table = OwnedTable::New { is_loaded, is_empty };
         self.queue_operation(slot, TableOperation::Install(Some(table)));
     }
 
@@ -66,11 +65,11 @@ impl Lifecycle {
         let state = self.slots[slot];
         match state.table {
             OwnedTable::None => self.reconcile_follower(slot, placement),
-            OwnedTable::New { is_loaded } if state.pending_operation_count == 0 => {
+            OwnedTable::New { is_loaded, is_empty } if state.pending_operation_count == 0 => {
                 self.get_changed_state(slot).table = OwnedTable::Current;
                 self.scheduler.set_goal(slot, placement.replicas, Goal::Owned);
                 if is_loaded {
-                    self.scheduler.mark_loaded(slot);
+                    self.scheduler.mark_loaded(slot, is_empty);
                 }
             }
             _ => {}
@@ -80,7 +79,8 @@ impl Lifecycle {
         });
         let epoch = placement.assigned_owner.epoch;
         let preload = state.preload.filter(|preload| preload.epoch == epoch);
-        let preload = preload.unwrap_or(Preload { epoch, start_time: now, is_reported: false });
+        let preload =
+            preload.unwrap_or(PreloadState { epoch, start_time: now, is_reported: false });
         self.get_changed_state(slot).preload = is_preloading.then_some(preload);
     }
 
@@ -93,7 +93,8 @@ impl Lifecycle {
             ClaimStep::Recovered(adopted) if is_idle => match state.table {
                 // Watches, blocked clients and subscriptions stay, since nobody else has written.
                 OwnedTable::Held(position) if position == adopted => {
-                    self.get_changed_state(slot).table = OwnedTable::New { is_loaded: false };
+                    self.get_changed_state(slot).table =
+                        OwnedTable::New { is_loaded: false, is_empty: false };
                     self.queue_operation(slot, TableOperation::Install(None));
                     self.set_claim_step(slot, ClaimStep::Installed);
                 }
@@ -130,12 +131,16 @@ impl Lifecycle {
             matches!(state.phase, Phase::Claiming { step: ClaimStep::CatchingUp(_), .. });
         let has_whole_table = self.scheduler.is_followed(slot) && old_goal != Some(Goal::Successor);
         let handoff = placement.handoff.filter(|handoff| handoff.target == self.node);
+        let preload = handoff.map_or(Preload::Nothing, Handoff::get_preload);
         let goal = match old_goal {
             Some(Goal::CatchUp(_)) if is_catching_up => return,
             Some(Goal::CatchUp(_)) if self.is_assigned(placement) => Some(Goal::Retained),
             _ if self.is_assigned(placement) => old_goal,
-            _ if handoff.is_some_and(|handoff| handoff.preload_timeout != Some(Duration::ZERO)) => {
-                Some(if self.scheduler.has_hot_key_lists() { Goal::HotKeys } else { Goal::AllKeys })
+            _ if preload != Preload::Nothing => {
+                // The scheduler lowers the goal to the hot keys if memory is short.
+                let needs_all_keys = preload == Preload::AllKeys && old_goal != Some(Goal::HotKeys)
+                    || !self.scheduler.has_hot_key_lists();
+                Some(if needs_all_keys { Goal::AllKeys } else { Goal::HotKeys })
             }
             _ if has_whole_table
                 && (handoff.is_some() || placement.preferred_node == self.node) =>
@@ -175,19 +180,21 @@ impl Lifecycle {
 
     fn is_range_ready(&self, now: Time, memory: MemoryStatus, range: SlotRange) -> bool {
         let handoff = self.placements.get(range.first).and_then(|placement| placement.handoff);
-        let timeout = handoff.and_then(|handoff| handoff.preload_timeout);
+        let preload = handoff.map_or(Preload::HotKeys, Handoff::get_preload);
+        let is_overdue = |start_time| {
+            preload.get_timeout().is_some_and(|timeout| now.duration_since(start_time) >= timeout)
+        };
         let preloads = self.slots.iter_range(range).filter_map(|(slot, state)| {
             Some((slot, state.preload.filter(|preload| !preload.is_reported)?.start_time))
         });
         let mut preloads = preloads.peekable();
         let Some(&(_, start_time)) = preloads.peek() else { return false };
         let is_preloaded = |(slot, start_time)| {
-            let is_overdue = timeout.is_some_and(|timeout| now >= start_time + timeout);
-            self.scheduler.is_preloaded(slot, is_overdue || memory.is_nearly_full())
+            let is_full = memory.is_nearly_full() && !self.scheduler.can_lower_goal(slot);
+            self.scheduler.is_preloaded(slot, is_overdue(start_time) || is_full)
         };
-        timeout == Some(Duration::ZERO)
+        preload == Preload::Nothing
             || preloads.all(is_preloaded)
-                && (timeout.is_some_and(|timeout| now >= start_time + timeout)
-                    || self.scheduler.has_hot_keys_loaded(range))
+                && (is_overdue(start_time) || self.scheduler.has_hot_keys_loaded(range))
     }
 }

@@ -23,7 +23,7 @@ pub(crate) enum Goal {
     Retained,
     /// The node is the target of a handoff, and follows the large keys and hot keys.
     HotKeys,
-    /// The same with all keys, in a cluster whose version has no lists of hot keys.
+    /// The same with all keys.
     AllKeys,
     /// A claim takes the table once it has the last records, or else serves without it.
     CatchUp(CatchUp),

@@ -259,12 +259,13 @@ impl LoadScheduler {
         LoadStatus { loading_slot_count: self.loading_slots.len() as u32, ..self.status }
     }
 
-    /// The owned table of `slot` needs no loading but that of evicted keys.
-    pub fn mark_loaded(&mut self, slot: Slot) {
-        if let Some(entry) = self.entries.get_mut(slot) {
+    /// The owned table of `slot` needs no loading but that of evicted keys. If it has keys, it is still
+    /// listed, since its next list of hot keys starts from the last owner's.
+    pub fn mark_loaded(&mut self, slot: Slot, is_empty: bool) {
+        if let Some(entry) = self.entries.get_mut(slot).filter(|_| is_empty) {
             entry.listing = Some(Box::default());
         }
-        self.update_loading_slots(slot);
+        self.loading_slots.remove(&slot);
     }
 
     pub fn handle_outcome(&mut self, now: Time, outcome: Outcome) {

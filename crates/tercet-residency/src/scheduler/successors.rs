@@ -105,8 +105,38 @@ impl LoadScheduler {
         for (slot, replicas) in slots {
             self.set_goal(slot, replicas, Goal::Successor);
         }
+        self.limit_full_preloads(now, memory);
         self.drop_handoff_tables(memory.get_followed_excess().min(excess_bytes));
         self.plan_successors(now, memory);
+    }
+
+    /// Whether the slot's preload of all keys becomes one of hot keys if memory is short.
+    pub fn can_lower_goal(&self, slot: Slot) -> bool {
+        self.has_hot_key_lists() && self.get_goal(slot) == Some(Goal::AllKeys)
+    }
+
+    /// Reduces the preloads of all keys to the hot keys, if they do not fit together.
+    fn limit_full_preloads(&mut self, now: Time, memory: MemoryStatus) {
+        let entries = || self.iter_active_entries().filter(|&(slot, _)| self.can_lower_goal(slot));
+        let estimate_missing_bytes = |(_, entry): (Slot, &Entry)| {
+            let listing = entry.listing.as_ref().filter(|_| !entry.is_loaded())?;
+            Some(listing.estimated_bytes.saturating_sub(entry.get_memory_bytes()))
+        };
+        let missing_bytes: u64 = entries().filter_map(estimate_missing_bytes).sum();
+        if !memory.is_nearly_full() && memory.used_bytes + missing_bytes <= memory.limit_bytes {
+            return;
+        }
+        for slot in Vec::from_iter(entries().map(|(slot, _)| slot)) {
+            let entry = &self.entries[slot];
+            let is_scanned = entry.listing.is_some() && entry.get_follower().is_some();
+            let large_keys = entry.keys.keys().cloned().collect();
+            let work = Work::Trim(large_keys, entry.hot_keys.selection.clone());
+            self.set_goal(slot, entry.replicas, Goal::HotKeys);
+            if is_scanned {
+                let destinations = vec![self.entries[slot].destination.clone()];
+                self.push_load(now, Load::new(work, destinations, Priority::HandoffKey));
+            }
+        }
     }
 
     /// Drops at least `excess_bytes` of the tables of handoffs, the largest first. Those grow with

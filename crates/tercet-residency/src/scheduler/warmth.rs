@@ -52,8 +52,10 @@ struct HotKeyCounts {
 
 impl HotKeyCounts {
     fn add_entry(&mut self, entry: &Entry) {
-        // A handoff whose table was dropped goes ahead without it.
-        if entry.goal == Goal::HotKeys && entry.get_follower().is_none() {
+        // A handoff whose table was dropped goes ahead without it, and a scan includes the hot keys.
+        if entry.goal == Goal::HotKeys && entry.get_follower().is_none()
+            || entry.goal == Goal::AllKeys
+        {
             return;
         }
         // A slot that has not been listed may have hot keys.
