@@ -10,6 +10,7 @@ mod change_times;
 mod command;
 mod delta;
 mod groups;
+mod interim_successors;
 pub mod message;
 pub mod planner;
 mod read_replicas;

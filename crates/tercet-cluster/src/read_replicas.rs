@@ -89,7 +89,7 @@ impl Topology {
     pub fn list_followed_ranges(&self, node: NodeId) -> Vec<SlotRange> {
         let mut ranges = self.list_primary_ranges(&self.list_followed_primaries(node));
         let successors = self.iter_successors().filter(|&(_, successor)| successor == node);
-        ranges.extend(successors.map(|(range, _)| range));
+        ranges.extend(successors.map(|(range, _)| range).chain(self.list_interim_ranges(node)));
         ranges
     }
 }

@@ -154,6 +154,9 @@ impl Topology {
                 grantors.extend(placement.replicas);
             }
         }
+        let interim_ranges = self.list_interim_ranges(compute_node);
+        let placements = interim_ranges.flat_map(|range| self.slots.iter_range(range));
+        grantors.extend(placements.flat_map(|(_, placement)| placement.replicas));
         if grantors.is_empty() {
             // The multiplier is SLOT_COUNT divided by the golden ratio, which spreads node IDs.
             let slot = (compute_node.0 as usize * 10_125 % SLOT_COUNT) as Slot;

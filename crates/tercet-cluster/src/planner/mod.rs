@@ -9,6 +9,7 @@ mod degradation;
 mod diagnosis;
 mod distribution;
 mod handoff;
+mod interim_successors;
 mod latency_statistics;
 mod liveness;
 mod membership;
@@ -29,12 +30,14 @@ mod weights;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tercet_log::{Incarnation, NodeId, Time};
 
 use self::balancing::BalancePlanner;
 use self::degradation::DegradationDetector;
 use self::distribution::Tolerance;
 use self::handoff::HandoffPlanner;
+use self::interim_successors::InterimSuccessorPlanner;
 use self::liveness::{Liveness, Process, Reports};
 use self::membership::MembershipPlanner;
 use self::read_replicas::ReadReplicaPlanner;
@@ -44,7 +47,8 @@ use self::successors::SuccessorPlanner;
 use self::takeover::TakeoverPlanner;
 use self::weights::{LoadTracker, SlotWeights};
 use crate::{
-    Command, ComputeReport, LeaderCommand, Placement, ReplicaSet, StorageReport, Topology,
+    ClientCommand, Command, ComputeReport, LeaderCommand, Placement, ReplicaSet, StorageReport,
+    Topology,
 };
 
 /// The longest time between calls of [`Planner::plan_commands`].
@@ -98,6 +102,7 @@ pub struct Planner {
     balancing: BalancePlanner,
     handoffs: HandoffPlanner,
     successors: SuccessorPlanner,
+    interim_successors: InterimSuccessorPlanner,
     read_replicas: ReadReplicaPlanner,
     replicas: ReplicaPlanner,
 }
@@ -118,6 +123,17 @@ impl Round<'_> {
     fn has_failed_recently(&self, node: NodeId, placement: &Placement) -> bool {
         let process = (node, self.topology.compute_nodes[&node].incarnation);
         self.failed_owners.is_delayed(&(process, placement.replicas), self.now)
+    }
+
+    /// Makes `value` that of `key` in the replicated map.
+    fn set_metadata(&mut self, key: String, value: Option<Bytes>) {
+        let entry = self.topology.metadata.get(&key);
+        if entry.map(|entry| &entry.value) != value.as_ref() {
+            let expected_revision = entry.map(|entry| entry.revision);
+            let revision = self.topology.version;
+            let command = ClientCommand::SwapMetadata { key, expected_revision, revision, value };
+            self.commands.push(Command::Client(command));
+        }
     }
 
     fn push_command(&mut self, command: LeaderCommand) {
@@ -141,6 +157,7 @@ impl Planner {
             balancing: BalancePlanner::default(),
             handoffs: HandoffPlanner::default(),
             successors: SuccessorPlanner::default(),
+            interim_successors: InterimSuccessorPlanner::default(),
             read_replicas: ReadReplicaPlanner::default(),
             replicas: ReplicaPlanner::default(),
         }
@@ -221,6 +238,7 @@ impl Planner {
         self.takeovers.plan_commands(&mut round);
         self.handoffs.plan_commands(&mut round, &mut self.balancing, &self.degradation);
         self.successors.plan_commands(&mut round);
+        self.interim_successors.plan_commands(&mut round);
         self.read_replicas.plan_commands(&mut round);
         self.replicas.plan_commands(&mut round, &self.takeovers);
         round.commands

@@ -9,7 +9,7 @@ use super::Round;
 use super::liveness::Process;
 use super::retries::RetryDelays;
 use crate::read_replicas::READ_REPLICAS_KEY;
-use crate::{ClientCommand, Command, READ_REPLICAS_VERSION, ReadReplica, ReadReplicaListing};
+use crate::{READ_REPLICAS_VERSION, ReadReplica, ReadReplicaListing};
 
 #[derive(Default)]
 pub struct ReadReplicaPlanner {
@@ -23,7 +23,7 @@ impl ReadReplicaPlanner {
         let topology = round.topology;
         let is_enabled = round.config.has_read_replicas
             && topology.get_cluster_version() >= READ_REPLICAS_VERSION;
-        set_value(round, READ_REPLICAS_KEY.to_owned(), is_enabled.then(Bytes::new));
+        round.set_metadata(READ_REPLICAS_KEY.to_owned(), is_enabled.then(Bytes::new));
 
         // The keys that remain without a value belong to removed nodes, or the feature is off.
         let prefix = ReadReplicaListing::format_key_prefix();
@@ -42,7 +42,7 @@ impl ReadReplicaPlanner {
                 }
             }
         }
-        values.into_iter().for_each(|(key, value)| set_value(round, key, value));
+        values.into_iter().for_each(|(key, value)| round.set_metadata(key, value));
     }
 
     /// Returns `None` if the listing stays as it is, because the process has sent no report.
@@ -64,15 +64,5 @@ impl ReadReplicaPlanner {
             !self.slow_replicas.is_delayed(&(process, primary), round.now)
         });
         Some(replicas)
-    }
-}
-
-fn set_value(round: &mut Round, key: String, value: Option<Bytes>) {
-    let entry = round.topology.metadata.get(&key);
-    if entry.map(|entry| &entry.value) != value.as_ref() {
-        let expected_revision = entry.map(|entry| entry.revision);
-        let revision = round.topology.version;
-        let command = ClientCommand::SwapMetadata { key, expected_revision, revision, value };
-        round.commands.push(Command::Client(command));
     }
 }

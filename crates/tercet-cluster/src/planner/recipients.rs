@@ -1,6 +1,7 @@
 //! Chooses the nodes that get the slots of a failed, draining or slow owner.
 //!
-//! Each group moves whole: to its first available candidate, or else to the least loaded node.
+//! Each group moves whole: to its first available candidate, or else to the least loaded node. After a
+//! balancing, the slots' interim successors come first.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tercet_log::{NodeId, SlotRange};
 
 use super::Round;
+use super::status::is_displaced;
 use crate::groups::Group;
 use crate::{ComputeNode, Placement, push_range};
 
@@ -93,7 +95,11 @@ pub fn select_recipients(
     let sources: BTreeSet<_> = ranges.iter().map(|&(_, node)| node).collect();
     let mut eligible_nodes = BTreeMap::new();
     let (mut loads, mut assignments) = (Loads::new(round), Vec::new());
-    for ((group, source), transfer) in collect_transfers(round, ranges) {
+    let mut interim_sources = BTreeMap::new();
+    for ((group, source, interim_node), transfer) in collect_transfers(round, ranges) {
+        // An interim successor follows the slots of many nodes, and has the capacity for one more.
+        let interim_node =
+            interim_node.filter(|&node| *interim_sources.entry(node).or_insert(source) == source);
         // Sources that are not available share one list, since it excludes them anyway.
         let source =
             Some(source).filter(|&id| round.liveness.get_compute_health(id).is_available());
@@ -113,7 +119,9 @@ pub fn select_recipients(
         };
         let select_with_rank = |rank| {
             let has_rank = |node| get_rank(node) == rank;
-            select_recipient(round, &loads, nodes, (group, transfer.weight), has_rank)
+            (interim_node.filter(|&node| nodes.contains(&node) && has_rank(node))).or_else(|| {
+                select_recipient(round, &loads, nodes, (group, transfer.weight), has_rank)
+            })
         };
         let recipient = select_with_rank([true; _])
             .or_else(|| select_with_rank(nodes.iter().map(|&node| get_rank(node)).max()?));
@@ -149,22 +157,38 @@ fn list_eligible_nodes(
     lists.find(|nodes| !nodes.is_empty()).unwrap_or_default()
 }
 
+/// By group, source and interim successor.
 fn collect_transfers(
     round: &Round,
     ranges: &[(SlotRange, NodeId)],
-) -> BTreeMap<(Group, NodeId), Transfer> {
-    let group_ranges = round.topology.list_group_ranges();
+) -> BTreeMap<(Group, NodeId, Option<NodeId>), Transfer> {
+    let topology = round.topology;
+    let (group_ranges, interim_ranges) =
+        (topology.list_group_ranges(), topology.list_interim_successors());
     let mut transfers = BTreeMap::<_, Transfer>::new();
     for &(range, source) in ranges {
         let start = group_ranges.partition_point(|(part, ..)| part.last < range.first);
         for &(part, placement, group) in
             group_ranges[start..].iter().take_while(|(part, ..)| part.first <= range.last)
         {
-            let part = SlotRange::new(part.first.max(range.first), part.last.min(range.last));
-            let transfer = transfers.entry((group, source)).or_default();
-            transfer.ranges.push(part);
-            transfer.weight += round.weights.get_weight(part);
-            transfer.placements.push(*placement);
+            // A drain warms its target first, so slots can go straight to where they will stay.
+            let is_final_move = is_displaced(topology, placement)
+                && topology.compute_nodes[&source].is_draining
+                && round.liveness.get_compute_health(source).is_available();
+            let find_interim_node = |slot| {
+                let index = interim_ranges.partition_point(|(other, _)| other.last < slot);
+                let &(other, node) = interim_ranges.get(index)?;
+                (other.contains(slot) && node != source && !is_final_move).then_some(node)
+            };
+            let slots = part.first.max(range.first)..=part.last.min(range.last);
+            for (part, node) in
+                SlotRange::coalesce(slots.map(|slot| (slot, find_interim_node(slot))))
+            {
+                let transfer = transfers.entry((group, source, node)).or_default();
+                transfer.ranges.push(part);
+                transfer.weight += round.weights.get_weight(part);
+                transfer.placements.push(*placement);
+            }
         }
     }
     transfers

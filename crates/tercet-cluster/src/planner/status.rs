@@ -90,7 +90,7 @@ fn is_final(topology: &Topology, placement: &Placement) -> bool {
         && replicas.all(|node| !node.is_draining && !node.is_superseded)
 }
 
-fn is_displaced(topology: &Topology, placement: &Placement) -> bool {
+pub(super) fn is_displaced(topology: &Topology, placement: &Placement) -> bool {
     placement.assigned_owner.node != placement.preferred_node
         && topology.compute_nodes[&placement.preferred_node].is_active()
 }

@@ -11,7 +11,7 @@ use tercet_cluster::planner::PLAN_INTERVAL;
 use tercet_cluster::{ClientCommand, HandoffPhase, Preload, SlotLoad};
 use tercet_log::{NodeId, SLOT_COUNT, Slot, SlotRange};
 
-use crate::mock_cluster::{MockCluster, SECOND, ZONES};
+use crate::mock_cluster::{MockCluster, ProcessState, SECOND, ZONES};
 
 /// How long the disks need to read all slots once.
 const SCAN_DURATION: Duration = Duration::from_secs(20);
@@ -109,6 +109,8 @@ impl Launch {
 
     /// Returns the figures since the last call.
     fn take_figures(&mut self, scenario: &str) -> Figures {
+        self.cluster
+            .run_until(|cluster| cluster.get_topology().list_interim_successors().is_empty());
         let (topology, nodes) = (self.cluster.get_topology(), self.list_active_nodes());
         let peer_counts = nodes.iter().map(|&node| topology.get_lease_grantors(node).len());
         let mut local_counts = BTreeMap::<_, usize>::new();
@@ -239,5 +241,44 @@ fn only_a_move_that_can_wait_preloads_all_keys() {
         let ranges = topology.slots.ranges().iter().filter(|(_, p)| p.assigned_owner.node == node);
         let handoff = ranges.filter_map(|(_, placement)| placement.handoff).next().unwrap();
         assert_eq!(handoff.get_preload(), expected);
+    }
+}
+
+#[test]
+fn crash_during_growth_goes_to_the_former_successors_until_the_new_ones_are_warm() {
+    // Before any move, after some, after all, and once the new successors are warm.
+    for (seconds, is_warm) in [(3, false), (12, false), (40, false), (40, true)] {
+        for slot in [0, 2700, 9000] {
+            let mut launch = Launch::start(6, 6);
+            launch.run_for(SECOND);
+            let original = launch.cluster.get_topology();
+            for node_count in [18, 30] {
+                launch.grow_to(node_count);
+                launch.run_for(3 * SECOND);
+            }
+            let last_node = *launch.list_active_nodes().last().unwrap();
+            launch.cluster.get_node_mut(last_node).awaited_hot_key_count = (!is_warm).into();
+            launch.cluster.replace_leader();
+            launch.run_for((seconds - 3) * SECOND + PLAN_INTERVAL * 2);
+
+            let (topology, node) = (launch.cluster.get_topology(), launch.cluster.get_owner(slot));
+            assert_eq!(topology.list_interim_successors().is_empty(), is_warm);
+            launch.cluster.get_node_mut(node).state = ProcessState::Killed;
+            launch.cluster.run_until(|cluster| cluster.count_slots(node) == 0);
+            let warm_topology = if is_warm { &topology } else { &original };
+            for (range, successor) in warm_topology.iter_successors() {
+                let followed_ranges = topology.list_followed_ranges(successor);
+                let is_lost =
+                    |&slot: &Slot| topology.slots.get(slot).unwrap().assigned_owner.node == node;
+                for slot in range.iter().filter(is_lost) {
+                    assert_eq!(
+                        launch.cluster.get_owner(slot),
+                        successor,
+                        "{slot} after {seconds} s"
+                    );
+                    assert!(followed_ranges.iter().any(|range| range.contains(slot)));
+                }
+            }
+        }
     }
 }

@@ -389,6 +389,13 @@ impl MockCluster {
         let mut reports: BTreeMap<_, _> =
             topology.storage_nodes.keys().map(|&id| (id, StorageReport::default())).collect();
         let mut grantors: BTreeMap<NodeId, BTreeSet<NodeId>> = BTreeMap::new();
+        for (range, node) in topology.list_interim_successors() {
+            let placements = topology.slots.iter_range(range);
+            grantors
+                .entry(node)
+                .or_default()
+                .extend(placements.flat_map(|(_, next)| next.replicas));
+        }
         for (range, placement) in topology.slots.ranges() {
             let successors = &topology.compute_nodes[&placement.preferred_node].successors;
             let owner = Some(placement.assigned_owner.node)
