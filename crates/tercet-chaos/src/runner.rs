@@ -38,6 +38,8 @@ pub struct RunResult {
     pub completed_faults: Vec<FaultKind>,
     /// Appends of deposed owners, as counted by the storage processes that ran at the end.
     pub rejected_append_count: u64,
+    /// Answered from followed tables, as counted by the compute processes that ran at the end.
+    pub replica_read_count: u64,
     /// A crash of a node, or a cluster that did not recover.
     pub error: Option<anyhow::Error>,
     /// Where the logs and the history are, if the run has failed or exceeded `MAX_ROUTINE_GAP`.
@@ -59,6 +61,9 @@ impl fmt::Display for RunResult {
             "{status} {name}: {} faults, {rejected_append_count} rejected appends, {verdict}",
             self.completed_faults.len()
         )?;
+        if self.replica_read_count > 0 {
+            write!(formatter, "\n  followers answered at least {} reads", self.replica_read_count)?;
+        }
         if let Some(error) = &self.error {
             write!(formatter, "\n  error: {error:#}")?;
         }
@@ -132,6 +137,7 @@ pub fn run_scenario(
             sum_metric(testbed.get_nodes(), Role::Storage, "tercet_storage_rejected_appends_total")
         })?;
     let rejected_append_count = testbed.check_for_crashes().and(rejected_append_count);
+    let replica_read_count = sum_metric(testbed.get_nodes(), Role::Compute, "tercet_compute_replica_reads_total");
     let mut result = RunResult {
         name: scenario.name.clone(),
         verdict: check_history(&history, &check_config),
@@ -139,6 +145,7 @@ pub fn run_scenario(
         check_config,
         completed_faults,
         rejected_append_count: rejected_append_count.as_ref().map_or(0, |&count| count as u64),
+        replica_read_count: replica_read_count.map_or(0, |count| count as u64),
         error: rejected_append_count.err(),
         evidence_directory: None,
     };

@@ -376,6 +376,10 @@ impl Cluster {
         self.spawn_node(index);
     }
 
+    pub fn has_variable(&self, name: &str) -> bool {
+        self.settings.environment.iter().any(|variable| variable.0 == name)
+    }
+
     pub fn has_separate_hosts(&self) -> bool {
         self.settings.has_separate_hosts
     }

@@ -5,6 +5,7 @@ mod evacuation;
 mod isolation;
 mod latency;
 mod memory_limit;
+mod replica_reads;
 
 use tercet_bench::experiment::{Experiment, System};
 use tercet_chaos::history::Outcome;
