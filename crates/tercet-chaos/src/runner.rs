@@ -137,7 +137,8 @@ pub fn run_scenario(
             sum_metric(testbed.get_nodes(), Role::Storage, "tercet_storage_rejected_appends_total")
         })?;
     let rejected_append_count = testbed.check_for_crashes().and(rejected_append_count);
-    let replica_read_count = sum_metric(testbed.get_nodes(), Role::Compute, "tercet_compute_replica_reads_total");
+    let replica_read_count =
+        sum_metric(testbed.get_nodes(), Role::Compute, "tercet_compute_replica_reads_total");
     let mut result = RunResult {
         name: scenario.name.clone(),
         verdict: check_history(&history, &check_config),

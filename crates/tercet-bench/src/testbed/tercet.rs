@@ -131,6 +131,15 @@ impl TercetCluster {
             node.set_flag("--advertise", &address);
             listeners.push((address, index));
         }
+        // Replica reads wait for the owner's bus port.
+        if !config.zone_round_trip.is_zero() && self.cluster.has_variable("TERCET_READ_REPLICAS") {
+            for index in self.cluster.find_nodes(Role::Compute) {
+                let node = self.cluster.node_mut(index);
+                let address = node.get_flag("--bus-listen").context("no --bus-listen")?.to_owned();
+                node.set_flag("--bus-listen", address.replace(PUBLIC_HOST, PRIVATE_HOST));
+                listeners.push((address, index));
+            }
+        }
         let proxy_config = ProxyConfig {
             listeners,
             zone_round_trip: config.zone_round_trip,
