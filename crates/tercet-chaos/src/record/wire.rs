@@ -158,6 +158,10 @@ fn try_decode_outcome(method: Method, commands: &[Command], replies: &[Value]) -
             message = message.split_once("because of: ").map_or(message, |(_, cause)| cause);
         }
         return match message.split(' ').next()? {
+            // It replaces a refusal after which the client's library would repeat too much.
+            "UNKNOWNOUTCOME" if message.contains("The command was not executed") => {
+                Some(Outcome::Refused("not executed".to_owned()))
+            }
             "UNKNOWNOUTCOME" => Some(Outcome::Undetermined),
             code => (is_refusal(code) || matches!(code, "DISKFULL" | "OOM"))
                 .then(|| Outcome::Refused(code.to_owned())),

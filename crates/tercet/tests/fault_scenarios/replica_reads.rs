@@ -68,5 +68,7 @@ fn owner_and_follower_whose_clocks_have_stopped_answer_no_stale_read() {
     testbed.check_for_crashes().unwrap();
     let verdict = check_history(&history, &CheckConfig::default());
     println!("{verdict}");
+    // The logs of a failed test are kept.
+    history.write_file(&testbed.cluster.directory().join("logs/history")).unwrap();
     assert!(verdict.violations.is_empty());
 }
