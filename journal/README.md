@@ -107,6 +107,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [A retry must not reorder a pipeline](retry-order.md)
 - [One rule for the errors that libraries retry](retry-units.md)
 - [The owner refuses retried writes after a recovery](retry-window.md)
+- [Retries that the first retry window missed](retries-beyond-the-window.md)
 - [Writes that do not await a reply](unawaited-writes.md)
 - [Requests that arrive after their sender has given up](late-requests.md)
 - [Reordering by clients that the server cannot prevent](client-retries-beyond-the-server.md)

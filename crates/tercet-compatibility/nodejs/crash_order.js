@@ -1,6 +1,6 @@
 // Writes to the slot of `order` through several ioredis clients with default settings, across a fault.
 //
-// Usage: crash_order.js ioredis5|ioredis6 busy|reading-busy|stalling-busy|idle|watch STOP_FILE PORT
+// Usage: crash_order.js ioredis5|ioredis6 busy|reading-busy|stalling-busy|idle|unconnected-idle|watch STOP_FILE PORT
 // Prints `ready` before the fault may start, and one line of counts for each client at the end.
 
 import { existsSync } from "node:fs";
@@ -99,6 +99,9 @@ const scenarios = {
     for (let index = 0; index < 50; index++) writer.send();
   },
 
+  // The same, for a client that has used no node but the first owner.
+  "unconnected-idle": (writer) => scenarios.idle(writer),
+
   // The fault comes between WATCH and EXEC, so this transaction must not succeed.
   async watch(writer) {
     await waitForStop();
@@ -113,7 +116,9 @@ const writers = Array.from({ length: CLIENT_COUNT }, (_, index) => new Writer(in
 for (const writer of writers) {
   await writer.send();
   // The library connects to each node when it first uses it.
-  await Promise.all(writer.client.nodes("master").map((node) => node.ping()));
+  if (scenario !== "unconnected-idle") {
+    await Promise.all(writer.client.nodes("master").map((node) => node.ping()));
+  }
   if (scenario === "watch") await writer.client.watch(writer.key);
 }
 writers.forEach((writer) => ([writer.lastReplyTime, writer.maxGapMs] = [performance.now(), 0]));

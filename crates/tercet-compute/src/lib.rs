@@ -124,11 +124,15 @@ async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
     };
     // A registered node gets slots, so it must not wait for the controllers afterwards.
     let stored_history = controller.read_slot_history(config.node.advertised_address()).await;
+    let follows_crash = (controller.read_topology().await.compute_nodes.values())
+        .any(|node| node.address == config.node.advertised_address() && !node.is_draining);
     tokio::spawn(replication::track_controller_clocks(network.clone(), controller.clone()));
     let ownership = ownership::start(&config, dependencies, &mut registry).await?;
 
     let node = Node::create(config, network, controller, ownership, slots, stored_history)?;
     node.spawn_index_client()?;
+    let restart = tercet_pipeline::ConnectionLoss::Restart(replication::read_time());
+    node.continuity.connection_loss.store(follows_crash.then_some(restart));
     tokio::spawn(drain_on_signal(signal(SignalKind::terminate())?, node));
     metrics::register_collector(node, &mut registry);
     let (isolation_sender, is_isolated) = watch::channel(false);

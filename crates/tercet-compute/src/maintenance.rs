@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tercet_log::silence::MAX_SILENCE_TIMEOUT;
 use tercet_log::{LEASE_DURATION, SlotRange, Time};
+use tercet_pipeline::ConnectionLoss;
 use tokio::sync::watch;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
@@ -68,6 +69,7 @@ pub(crate) fn spawn_tasks(
         incarnation,
         client_listener.replica_port,
     ));
+    spawn_local(node.watch_intermediaries());
     spawn_local(accept_peers(node, bus_listener, event_loops.clone()));
     spawn_local(client_listener.run(worker, event_loops, isolation_sender.subscribe()));
     spawn_local(detect_isolation(node, isolation_sender));
@@ -142,6 +144,7 @@ async fn close_connections_without_leases(node: &'static Node) {
         if failed_check_count == MAX_FAILED_LEASE_CHECKS {
             tracing::warn!("closing client connections, because no slot has a lease");
             open_clients = node.clients.collect_all();
+            node.continuity.connection_loss.store(Some(ConnectionLoss::Closure(read_time())));
             let slots = SlotRange::ALL.iter().filter(|&slot| node.slots.is_served(slot));
             slots.for_each(|slot| node.ownership.recoveries.begin_silent_outage(slot));
         }

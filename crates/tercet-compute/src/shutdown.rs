@@ -52,6 +52,7 @@ async fn shut_down(node: &Node) {
         timeout(MAX_FORWARDING_DURATION, wait_until_constant(count_forwarded_commands)),
     );
     _ = timeout(CLOSE_TIMEOUT, close_connections(node)).await;
+    node.ownership.recoveries.notices.announce_exit().await;
 }
 
 async fn wait_until_constant<T: PartialEq>(read_counter: impl Fn() -> T) {

@@ -57,6 +57,8 @@ pub enum Service {
     ReadIndex,
     /// A follower tells an owner which keys it has read. Since cluster version 6.
     UsedKeys,
+    /// Warns a slot's owner of retries that another compute node causes or sees. It needs cluster version 6.
+    RetryNotice,
 }
 
 /// The caller's description of itself. It is not authenticated. An admin command has an empty

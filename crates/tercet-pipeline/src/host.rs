@@ -3,7 +3,7 @@
 use tercet_commands::Refusal;
 use tercet_log::{Slot, Time};
 
-use crate::{ClientProfile, Handoff, SlotObstacle, SlotRecovery};
+use crate::{ClientProfile, ConnectionLoss, Handoff, SlotObstacle, SlotRecovery};
 
 /// The state that a connection's commands have set.
 #[derive(Clone, Copy, Debug, Default)]
@@ -59,6 +59,11 @@ pub trait Host {
     fn get_takeover_time(&self, slot: Slot) -> Option<Time>;
     /// Call only if a request for `slot` could execute, since it ends an outage.
     fn get_recovery(&self, slot: Slot, now: Time) -> SlotRecovery;
+    /// The same, without an outage that has not ended.
+    fn get_past_recovery(&self, slot: Slot) -> SlotRecovery;
+    /// Sets the `scatter_time` of `slot`, here and on its owner. Returns whether that has answered or
+    /// failed, for a report that is at most [`SCATTER_REPORT_TIMEOUT`](crate::SCATTER_REPORT_TIMEOUT) old.
+    fn poll_scatter_report(&self, slot: Slot, now: Time) -> bool;
     /// Whether a node left requests unanswered in the slot's last failure, without closing their
     /// connections: a failed owner whose process may still exist, or this node while it lacked leases.
     fn follows_silence(&self, slot: Slot) -> bool;
@@ -76,4 +81,6 @@ pub trait Host {
     fn are_requests_recent(&self, now: Time) -> bool;
     /// When a slot was last taken from this node without a handoff, or `Time(0)`.
     fn get_last_loss_time(&self) -> Time;
+    /// The latest one.
+    fn find_connection_loss(&self) -> Option<ConnectionLoss>;
 }

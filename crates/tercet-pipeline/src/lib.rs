@@ -10,11 +10,13 @@
 #![forbid(unsafe_code)]
 
 mod host;
+mod intermediary;
 mod order;
 mod overload;
 mod profile;
 mod refusal;
 mod reload;
+mod replay;
 mod replica;
 mod retry_window;
 mod route;
@@ -24,14 +26,18 @@ mod wait;
 pub use tercet_commands::Refusal;
 
 pub use self::host::{ConnectionState, Host};
+pub use self::intermediary::IntermediarySlots;
 pub use self::order::*;
 pub use self::overload::{Admission, LoadShedder, QueuedInput};
 pub use self::profile::*;
 pub(crate) use self::refusal::RefusalContext;
 pub use self::refusal::{RefusedRequest, RequestHistory};
 pub use self::reload::*;
+pub use self::replay::ConnectionLoss;
 pub use self::replica::*;
-pub use self::retry_window::{FailoverRetry, SlotRecovery, make_retry_window_error};
+pub use self::retry_window::{
+    FailoverRetry, SCATTER_REPORT_TIMEOUT, SlotRecovery, make_retry_window_error,
+};
 pub use self::route::*;
 pub use self::state::{Outcome, PipelineState, defers_refusal};
 pub use self::wait::*;

@@ -21,9 +21,9 @@ pub struct RequestHistory {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RefusalContext {
     pub history: RequestHistory,
-    /// The request is a write that may have waited in this node during a takeover, so its
-    /// retry could follow the client's later writes.
-    pub may_be_overtaken: bool,
+    /// The request may have waited in this node during a takeover. Its retry could follow the client's
+    /// later writes, or include one.
+    pub has_unsafe_retry: bool,
     /// The request is a part of a transaction, which has one slot and one outcome.
     pub is_transaction: bool,
     /// The cause is a redirect that names a failed node.
@@ -43,7 +43,7 @@ impl ClientProfile {
         use Refusal::*;
         let make_coded_error = |text: String| CommandError::Coded(text.into());
         match cause {
-            _ if context.may_be_overtaken => make_unretried_error(
+            _ if context.has_unsafe_retry => make_unretried_error(
                 "it may have waited in this node while its slot was taken over",
             ),
             _ if context.history.preceding_write != PrecedingWrite::None
@@ -91,9 +91,14 @@ impl ClientProfile {
     pub(crate) fn repeats_later_requests(&self, cause: &Refusal) -> bool {
         match cause {
             Refusal::Moved { .. } => self.repeats_other_slots_after_redirect(),
-            Refusal::Busy(_) => false,
-            _ => self.repeats_pipeline_after_first_error,
+            Refusal::Busy(_) => self.repeats_failures_after_first_error,
+            _ => self.repeats_pipeline_after_first_error || self.repeats_failures_after_first_error,
         }
+    }
+
+    /// The same, but also for a `cause` behind which the other slots are not refused.
+    pub(crate) fn may_repeat_later_requests(&self, cause: &Refusal) -> bool {
+        self.repeats_later_requests(cause) || self.repeats_failures_after_first_error
     }
 }
 
@@ -147,8 +152,8 @@ impl PipelineState {
         let profile = host.get_profile();
         let context = RefusalContext {
             history: self.get_history(profile),
-            may_be_overtaken: request.may_write
-                && profile.leaves_silent_node
+            has_unsafe_retry: ((request.may_write && profile.leaves_silent_node)
+                || (cause.is_redirect() && profile.needs_held_redirects()))
                 && self.route.backlog.may_predate_loss(host.get_last_loss_time()),
             is_transaction: request.is_transaction,
             is_target_down: host.is_target_down(cause),

@@ -5,6 +5,8 @@
 //! `UNKNOWNOUTCOME`, so that reply ends all retries before writes resume.
 //!
 //! Only the slot's owner refuses. Other nodes redirect, which is how the client learns the new map.
+//! Long after the failure, they first report the write to the owner, which could not otherwise tell a
+//! new connection of a client with an old map from that of a new client.
 
 use std::time::Duration;
 
@@ -21,6 +23,8 @@ pub(crate) const LATE_WRITE_HOLD_DURATION: Duration = PARK_TIMEOUT;
 /// A client with an old map picks a random node for each request, and reloads the map unless that is the
 /// owner. So it has a new one after this many requests, except with a probability of at most 2^-8.
 const MAP_PROBE_COUNT: u8 = 8;
+/// A write is redirected without its report after this long. One report covers the next writes for as long.
+pub const SCATTER_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_BUSY_GAP: Duration = Duration::from_millis(20);
 const MIN_STALL_DURATION: Duration = Duration::from_millis(150);
 /// A client whose process has stalled has not run its retry timers meanwhile.
@@ -58,6 +62,45 @@ pub struct SlotRecovery {
     pub takeover_time: Option<Time>,
     /// When it could commit again, after this node had refused requests or closed connections.
     pub outage_end: Option<Time>,
+    /// When a write was last known to have gone to a random node, unless the slot was handed over since
+    /// its recovery.
+    pub scatter_time: Option<Time>,
+}
+
+impl SlotRecovery {
+    fn get_time(self) -> Option<Time> {
+        self.takeover_time.max(self.outage_end)
+    }
+}
+
+/// A connection's first executed writes for recovered slots. A client that sends writes to random nodes
+/// gets a redirect, and with it a new map, before [`MAP_PROBE_COUNT`] of them have reached the owner.
+#[derive(Clone, Copy, Debug, Default)]
+struct FirstWrites {
+    count: u8,
+    start: Time,
+    /// The writes that were scattered together with the counted ones have arrived by this time.
+    end: Time,
+    /// The same for the latest one that was not held.
+    unheld_end: Time,
+}
+
+impl FirstWrites {
+    fn includes(&self, recovery_time: Time, arrival: Time) -> bool {
+        recovery_time > self.start || self.count < MAP_PROBE_COUNT || arrival < self.end
+    }
+
+    fn record_write(&mut self, recovery_time: Time, was_held: bool, arrival: Time) {
+        if recovery_time > self.start {
+            (self.count, self.start) = (0, arrival.max(recovery_time));
+        }
+        if self.count < MAP_PROBE_COUNT {
+            (self.count, self.end) = (self.count + 1, arrival + MAX_CLIENT_DELAY);
+        }
+        if !was_held {
+            self.unheld_end = arrival + MAX_CLIENT_DELAY;
+        }
+    }
 }
 
 /// What the gaps between a window's refused writes have shown.
@@ -93,6 +136,7 @@ pub(crate) struct RetryWindow {
     /// `None` until the window's first refusal.
     last_refusal_time: Option<Time>,
     pace: WritePace,
+    first_writes: FirstWrites,
 }
 
 impl RetryWindow {
@@ -104,6 +148,14 @@ impl RetryWindow {
         let is_proven = self.probe_count == MAP_PROBE_COUNT && arrival >= self.probe_end;
         let map_time = if is_proven { self.probe_start } else { self.map_time };
         takeover_time > Some(self.known_until.max(map_time))
+    }
+
+    /// Whether the write that another node has reported may be one of this connection's client.
+    fn may_be_scattering(&self, recovery: SlotRecovery, arrival: Time) -> bool {
+        recovery.scatter_time.is_some_and(|time| arrival < time + MAX_CLIENT_DELAY)
+            && recovery.get_time().is_some_and(|time| {
+                time > self.known_until && self.first_writes.includes(time, arrival)
+            })
     }
 
     fn record_probe(&mut self, takeover_time: Time, arrival: Time, delay: Duration) {
@@ -134,16 +186,18 @@ impl RetryWindow {
 
     /// Whether a write would open a window only because the client may have an old map. It is then no
     /// retry of an executed one, and the only risk is its order among the writes that were sent with it.
-    fn is_late_write(
-        &self,
-        duration: Duration,
-        takeover_time: Option<Time>,
-        arrival: Time,
-    ) -> bool {
-        self.may_have_old_map(takeover_time, arrival)
-            && arrival > self.admitted_arrival
+    fn is_late_write(&self, duration: Duration, recovery: SlotRecovery, arrival: Time) -> bool {
+        let recovery_time = if self.may_have_old_map(recovery.takeover_time, arrival) {
+            recovery.takeover_time
+        } else if self.may_be_scattering(recovery, arrival) {
+            // A later write can have come straight to this node, before the report.
+            recovery.get_time().filter(|_| arrival >= self.first_writes.unheld_end)
+        } else {
+            None
+        };
+        arrival > self.admitted_arrival
             && arrival >= self.deadline
-            && takeover_time.is_some_and(|time| arrival >= time + duration + MAX_CLIENT_DELAY)
+            && recovery_time.is_some_and(|time| arrival >= time + duration + MAX_CLIENT_DELAY)
     }
 
     /// Returns whether a write that arrived at `arrival` may be a retry, and so must not execute.
@@ -155,15 +209,15 @@ impl RetryWindow {
         arrival: Time,
         now: Time,
     ) -> bool {
-        let Some(recovery_time) = recovery.takeover_time.max(recovery.outage_end) else {
-            return false;
-        };
+        let Some(recovery_time) = recovery.get_time() else { return false };
         let duration = retry.duration;
         if !retry.uses_random_nodes {
             return retry.is_guarded() && arrival < recovery_time + duration;
         }
-        let may_have_old_map = arrival > self.admitted_arrival
-            && self.may_have_old_map(recovery.takeover_time, arrival);
+        let was_held = arrival <= self.admitted_arrival;
+        let may_have_old_map = !was_held
+            && (self.may_have_old_map(recovery.takeover_time, arrival)
+                || self.may_be_scattering(recovery, arrival));
         let may_be_late = recovery_time > self.known_until
             && arrival < recovery_time + duration + MAX_CLIENT_DELAY;
         if may_have_old_map || may_be_late {
@@ -175,7 +229,11 @@ impl RetryWindow {
             self.deadline = self.deadline.max(self.known_until + duration);
             self.max_deadline = self.deadline + MAX_CLIENT_DELAY;
         }
-        recovery_time > self.previously_known_until && self.extend_window(arrival)
+        let is_refused = recovery_time > self.previously_known_until && self.extend_window(arrival);
+        if !is_refused {
+            self.first_writes.record_write(recovery_time, was_held, arrival);
+        }
+        is_refused
     }
 
     /// Returns whether the connection's window includes `arrival`.
@@ -225,12 +283,32 @@ impl PipelineState {
     /// A transaction is never late, since its WATCH may have been lost with the former owner.
     #[inline]
     pub(crate) fn is_late_write(&self, host: &impl Host, slot: Slot, arrival: Time) -> bool {
-        let Some(takeover_time) = host.get_takeover_time(slot) else { return false };
+        let recovery = host.get_past_recovery(slot);
+        if recovery.get_time().is_none() {
+            return false;
+        }
         let retry = self.find_slot_retry(host, slot);
         retry.uses_random_nodes
-            && self.retry_window.get().is_late_write(retry.duration, Some(takeover_time), arrival)
+            && self.retry_window.get().is_late_write(retry.duration, recovery, arrival)
             && host.is_served(slot)
             && !host.get_connection_state().is_in_transaction
+    }
+
+    /// Whether a write for `slot` has presumably been sent to a random node, later than the owner expects.
+    #[inline]
+    pub(crate) fn is_scattered_write(&self, host: &impl Host, slot: Slot, now: Time) -> bool {
+        host.get_profile().scatters_retries
+            && !host.is_served(slot)
+            && match host.get_takeover_time(slot) {
+                // A report must not delay the retries that the owner still expects.
+                Some(time) => {
+                    let duration = self.find_slot_retry(host, slot).duration;
+                    now + SCATTER_REPORT_TIMEOUT >= time + duration + MAX_CLIENT_DELAY
+                }
+                // Only the owner knows of an outage.
+                None => host.find_departure_time(slot) == Some(Time(0)),
+            }
+            && host.find_redirect(slot).is_some_and(|redirect| !host.is_target_down(&redirect))
     }
 
     /// Whether a write for `slot` may be a retry, and so must be neither executed nor forwarded. The
@@ -353,16 +431,36 @@ mod tests {
     #[test]
     fn only_the_first_late_writes_need_a_hold() {
         let (mut window, recovery) = (RetryWindow::new(make_time(0)), make_takeover(100));
-        assert!(!window.is_late_write(DURATION, recovery.takeover_time, make_time(3099)));
+        assert!(!window.is_late_write(DURATION, recovery, make_time(3099)));
         for index in 0..20 {
             let time = make_time(3100 + index);
-            let is_late = window.is_late_write(DURATION, recovery.takeover_time, time);
+            let is_late = window.is_late_write(DURATION, recovery, time);
             assert_eq!(is_late, index < 8);
             if is_late {
                 window.admit_late_write(make_time(100), time);
             }
             assert!(!window.refuses_write(SCATTERED, recovery, time, time));
         }
+    }
+
+    #[test]
+    fn report_affects_only_a_connection_with_its_first_writes() {
+        let (recovery, time) = (make_takeover(100), make_time(60_000));
+        let reported = SlotRecovery { scatter_time: Some(time), ..recovery };
+        let decide_write = |earlier_writes: &[u64], recovery| {
+            let mut window = RetryWindow::new(make_time(5000));
+            for time in earlier_writes.iter().copied().map(make_time) {
+                assert!(!window.refuses_write(SCATTERED, make_takeover(100), time, time));
+            }
+            let is_late = window.is_late_write(DURATION, recovery, time);
+            (is_late, window.refuses_write(SCATTERED, recovery, time, time))
+        };
+        assert_eq!(decide_write(&[], recovery), (false, false));
+        assert_eq!(decide_write(&[6000; 7], reported), (true, true));
+        assert_eq!(decide_write(&[6000; 8], reported), (false, false));
+        assert_eq!(decide_write(&[59_999; 20], reported), (false, true));
+        let old_report = SlotRecovery { scatter_time: Some(make_time(58_000)), ..recovery };
+        assert_eq!(decide_write(&[], old_report), (false, false));
     }
 
     #[test]

@@ -1,15 +1,17 @@
 //! The state of one connection's requests, and what each request's admission and outcome change in it.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, Refusal, ServerCommand};
 use tercet_log::{Slot, Time};
 
-use crate::order::{ExecutedWrites, Refusals};
-use crate::retry_window::{LATE_WRITE_HOLD_DURATION, RetryWindow};
+use crate::order::{ExecutedWrites, MAX_SEGMENT_GAP, Refusals};
+use crate::replay::Replay;
+use crate::retry_window::{LATE_WRITE_HOLD_DURATION, RetryWindow, SCATTER_REPORT_TIMEOUT};
 use crate::route::{HANDOFF_HOLD_DURATION, HandoffHolds, RouteState};
-use crate::{Callers, Host, OwnerBehaviour, Policy, RefusedRequest, SlotScope};
+use crate::{Callers, Host, OwnerBehaviour, PARK_TIMEOUT, Policy, RefusedRequest, SlotScope};
 
 /// How a request ended, as far as later requests depend on it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,8 +46,9 @@ pub struct PipelineState {
     /// See [`RequestHistory`](crate::RequestHistory).
     pub(crate) follows_watch: bool,
     /// The time of the latest input.
-    arrival: Time,
+    pub(crate) arrival: Time,
     handoff_holds: HandoffHolds,
+    pub(crate) replay: Replay,
     /// Until then, the current request waits for an earlier one that may take another way.
     hold_end: Option<Time>,
     /// Set if the current request is dispatched again after a hold.
@@ -65,6 +68,7 @@ impl PipelineState {
             follows_watch: false,
             arrival: connection_time,
             handoff_holds: HandoffHolds::default(),
+            replay: Replay::default(),
             hold_end: None,
             previous_hold_end: None,
             has_unknown_outcome: false,
@@ -111,6 +115,9 @@ impl PipelineState {
                 && let Some(takeover_time) = host.get_takeover_time(slot)
             {
                 self.retry_window.get_mut().record_read(takeover_time, self.arrival);
+            }
+            if host.get_profile().replays_on_reconnection {
+                self.replay.admit_request(host, spec, self.arrival)?;
             }
         }
         if matches!(spec.handler, Handler::Server(ServerCommand::Watch)) {
@@ -168,8 +175,23 @@ impl PipelineState {
         Ok(())
     }
 
-    /// Call for each admitted write outside a transaction, and for the EXEC of one. Returns whether to
-    /// dispatch it again after [`RETRY_INTERVAL`](crate::RETRY_INTERVAL). `is_alone` says that only reads
+    /// Call for each write, also if it is queued or an earlier MOVED covers it. Returns whether to dispatch it again after
+    /// [`RETRY_INTERVAL`](crate::RETRY_INTERVAL), so that its report reaches the owner before it does.
+    #[inline]
+    pub fn must_await_report(&mut self, host: &impl Host, slot: Slot, now: Time) -> bool {
+        if self.is_scattered_write(host, slot, now) && !host.poll_scatter_report(slot, now) {
+            self.continue_hold(SCATTER_REPORT_TIMEOUT, now);
+        }
+        self.hold_end.is_some()
+    }
+
+    fn continue_hold(&mut self, timeout: Duration, now: Time) {
+        self.hold_end =
+            Some(self.previous_hold_end.unwrap_or(now + timeout)).filter(|&time| now < time);
+    }
+
+    /// Call next, outside a transaction and for the EXEC of one. Returns whether to
+    /// dispatch the write again after [`RETRY_INTERVAL`](crate::RETRY_INTERVAL). `is_alone` says that only reads
     /// follow it in the input.
     pub fn must_hold_write(
         &mut self,
@@ -187,7 +209,7 @@ impl PipelineState {
                 })
         };
         self.hold_end = match self.previous_hold_end {
-            Some(time) if now < time => Some(time),
+            Some(time) if now < time && host.is_served(slot) => Some(time),
             Some(_) if is_late => {
                 let takeover_time = host.get_takeover_time(slot).unwrap_or_default();
                 self.retry_window.get_mut().admit_late_write(takeover_time, arrival);
@@ -197,6 +219,29 @@ impl PipelineState {
             None if may_overtake(&mut self.handoff_holds) => Some(now + HANDOFF_HOLD_DURATION),
             _ => None,
         };
+        self.hold_end.is_some()
+    }
+
+    /// Call before [`Self::admit_request`]. Returns whether to dispatch the request again after
+    /// [`RETRY_INTERVAL`](crate::RETRY_INTERVAL), because its MOVED would make the library repeat a write that
+    /// has yet to arrive. If `precedes_other_write`, it is treated as if that write had executed.
+    pub fn must_hold_redirect(
+        &mut self,
+        host: &impl Host,
+        slot: Slot,
+        precedes_other_write: impl FnOnce() -> bool,
+        arrival: Time,
+        now: Time,
+    ) -> bool {
+        let may_be_redirected = host.get_profile().needs_held_redirects()
+            && (!host.is_served(slot) || self.is_refused(SlotScope::One(slot)))
+            && !host.get_connection_state().is_in_transaction
+            && !self.would_repeat_write(host, true);
+        if may_be_redirected && precedes_other_write() {
+            self.executed_writes.record_later_write();
+        } else if may_be_redirected && now < arrival + MAX_SEGMENT_GAP {
+            self.continue_hold(PARK_TIMEOUT, now);
+        }
         self.hold_end.is_some()
     }
 
@@ -290,6 +335,10 @@ impl PipelineState {
         self.executed_writes.record_request(slot);
         self.handle_outcome(host, (Some(SlotScope::One(slot)), may_write), outcome, now);
         if let Outcome::Refused(cause) = outcome {
+            // No hold has shown what follows this request.
+            if host.get_profile().needs_held_redirects() {
+                self.executed_writes.record_later_write();
+            }
             let request = RefusedRequest { may_write, ..Default::default() };
             return self.choose_reply(host, cause, request, now);
         }

@@ -5,9 +5,7 @@
 use std::fs::File;
 use std::time::Duration;
 
-use tercet_testkit::{
-    Cluster, Connection, DEFAULT_TIMEOUT, NodeIndex, Role, expect_known_failure, wait_until,
-};
+use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, NodeIndex, Role, wait_until};
 
 use crate::{build_script_command, wait_for_success};
 
@@ -23,7 +21,8 @@ fn run_across_fault(
     programs: &[Program],
     inject_fault: impl FnOnce(&Cluster, NodeIndex),
 ) -> Vec<impl Fn(&str) -> u64> {
-    let mut cluster = Cluster::start();
+    let is_large = programs.iter().any(|program| program.1.starts_with("unconnected"));
+    let mut cluster = Cluster::builder().compute_nodes(if is_large { 6 } else { 3 }).start();
     let (owner, stop_file) = (cluster.find_owner("order"), cluster.directory().join("stop"));
     let seed_address = cluster.node(cluster.find_owner("c")).address.clone();
     assert_ne!(seed_address, cluster.node(owner).address);
@@ -124,15 +123,6 @@ fn wait_for_early_window_end(cluster: &Cluster) {
     std::thread::sleep(Duration::from_secs(2));
 }
 
-/// For a known issue of ioredis that reorders writes, and loses none.
-fn expect_reordered_writes(scenario: &'static str, inject_fault: impl FnOnce(&Cluster, NodeIndex)) {
-    let programs = [("ioredis6", scenario)];
-    let clients = run_across_fault(&programs, inject_fault);
-    assert!(clients.iter().all(|get_count| get_count("lost") == 0));
-    let is_ordered = clients.iter().all(|get_count| get_count("reordered") == 0);
-    expect_known_failure(is_ordered.then_some(()).ok_or("ioredis reordered writes".into()));
-}
-
 #[test]
 fn concurrent_writes_keep_their_order_across_a_crash() {
     assert_no_faulty_write(&BUSY_PROGRAMS, kill_during_commit);
@@ -165,6 +155,13 @@ fn first_writes_of_a_client_that_was_idle_in_a_crash_keep_their_order() {
     });
 }
 
+/// The client opens its connection to the new owner after the takeover, like a new client.
+#[test]
+fn first_writes_of_an_idle_client_keep_their_order_on_a_new_connection() {
+    let programs = ["ioredis5", "ioredis6"].map(|library| (library, "unconnected-idle"));
+    assert_no_faulty_write(&programs, kill_and_wait);
+}
+
 #[test]
 fn transaction_fails_if_its_watch_was_on_a_crashed_owner() {
     let programs = ["ioredis5", "ioredis6"].map(|library| (library, "watch"));
@@ -185,7 +182,7 @@ fn first_writes_soon_after_a_storage_outage_keep_their_order() {
 /// Its connections were closed, so the new ones look like those of a new client.
 #[test]
 fn first_writes_of_a_client_that_was_idle_in_a_storage_outage_keep_their_order() {
-    expect_reordered_writes("idle", |cluster, owner| {
+    assert_no_faulty_write(&[("ioredis6", "idle")], |cluster, owner| {
         pause_storage_quorum(cluster, owner);
         wait_for_window_end(cluster);
     });

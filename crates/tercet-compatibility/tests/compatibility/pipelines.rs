@@ -14,7 +14,7 @@ use tercet_testkit::{
     Cluster, DEFAULT_TIMEOUT, KnownLimits, NodeIndex, expect_known_failure, wait_until,
 };
 
-use crate::{build_script_command, wait_for_success};
+use crate::{build_script_command, run_program, wait_for_success};
 
 const SCRIPTS: [(&str, &str); 6] = [
     ("redis-py", "python/pipelines.py"),
@@ -271,4 +271,11 @@ async fn send_pipelines<F: Future<Output = ()>>(
         send_pipeline(first..first + PIPELINE_LENGTH).await;
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
+}
+
+#[test]
+fn node_redis_4_repeats_no_write_behind_a_request_for_another_node() {
+    let cluster = Cluster::start();
+    let mut command = build_script_command("nodejs/multi_slot_pipeline.js");
+    run_program(command.arg(cluster.port().to_string()));
 }

@@ -12,7 +12,7 @@ use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::{Mutex, RwLock};
 use tercet_cluster::{ComputeNode, Topology};
 use tercet_log::Time;
-use tercet_pipeline::BACKLOG_DURATION;
+use tercet_pipeline::{BACKLOG_DURATION, ConnectionLoss};
 use tokio::time::Instant;
 
 /// What peers have shown a node that hears from no controller.
@@ -46,6 +46,7 @@ pub(crate) struct Continuity {
     /// The current topology, if this node has reported all its handoffs, and the earliest time for
     /// another report.
     pub reported_topology: Mutex<Option<(Arc<Topology>, Instant)>>,
+    pub connection_loss: AtomicCell<Option<ConnectionLoss>>,
     /// The node has handed its slots off, and exits once no client needs it.
     pub is_stopping: AtomicBool,
 }

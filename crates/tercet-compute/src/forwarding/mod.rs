@@ -11,6 +11,7 @@
 
 mod continuity;
 mod outcomes;
+mod retry_notices;
 
 use std::collections::VecDeque;
 use std::io;
@@ -22,8 +23,8 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tercet_cluster::ComputeNode;
-use tercet_log::Incarnation;
+use tercet_cluster::{ComputeNode, Topology};
+use tercet_log::{Incarnation, NodeId, Slot};
 use tercet_net::{Connection, Network, Service};
 use tercet_pipeline::{MAX_HOP_COUNT, OwnerBehaviour};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -31,6 +32,9 @@ use tokio::time::timeout;
 
 pub(crate) use self::continuity::Continuity;
 pub(crate) use self::outcomes::{OutcomeFormat, TYPED_OUTCOME_VERSION};
+#[cfg(test)]
+pub(crate) use self::retry_notices::NoticeRequest;
+pub(crate) use self::retry_notices::RetryNotices;
 
 /// Limits the idle tunnels, and those in use for each hop. Together they take half of the file
 /// descriptors that clients cannot.
@@ -59,6 +63,14 @@ pub(crate) struct Request {
     /// See [`OwnerBehaviour`].
     pub awaits_loads: bool,
     pub scatters_retries: bool,
+    /// The sender, and the slots that need a retry window if it fails.
+    pub guarded_slots: Option<(NodeId, Vec<Slot>)>,
+}
+
+/// Whether the process that `peer` describes is down or replaced.
+pub(crate) fn has_failed(topology: &Topology, id: NodeId, peer: &ComputeNode) -> bool {
+    let current = topology.compute_nodes.get(&id);
+    current.is_none_or(|current| current.is_down || current.incarnation != peer.incarnation)
 }
 
 impl Request {

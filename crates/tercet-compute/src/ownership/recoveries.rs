@@ -13,6 +13,7 @@ use tercet_pipeline::{Handoff, SlotRecovery};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use crate::forwarding::RetryNotices;
 use crate::replication::read_time;
 
 const NEVER: Time = Time(0);
@@ -24,22 +25,27 @@ struct RecoveryTimes {
     takeover_time: AtomicCell<Time>,
     follows_silence: AtomicCell<bool>,
     outage_end: AtomicCell<Time>,
+    scatter_time: AtomicCell<Time>,
     /// When this node last claimed the slot, if another had released it.
     handoff_time: AtomicCell<Time>,
     handoff_source: AtomicCell<u32>,
 }
 
-pub(crate) struct Recoveries(Box<[RecoveryTimes]>);
+pub(crate) struct Recoveries {
+    times: Box<[RecoveryTimes]>,
+    pub notices: RetryNotices,
+}
 
 impl Default for Recoveries {
     fn default() -> Self {
-        Self((0..SLOT_COUNT).map(|_| RecoveryTimes::default()).collect())
+        let times = (0..SLOT_COUNT).map(|_| RecoveryTimes::default()).collect();
+        Self { times, notices: RetryNotices::default() }
     }
 }
 
 impl Recoveries {
     fn get_times(&self, slot: Slot) -> &RecoveryTimes {
-        &self.0[usize::from(slot)]
+        &self.times[usize::from(slot)]
     }
 
     /// Call when a request for `slot` could execute at `now`, which ends an outage.
@@ -53,7 +59,36 @@ impl Recoveries {
         SlotRecovery {
             takeover_time: load(&times.takeover_time),
             outage_end: load(&times.outage_end),
+            scatter_time: load(&times.scatter_time),
         }
+    }
+
+    #[inline]
+    pub fn get_past_recovery(&self, slot: Slot) -> SlotRecovery {
+        let times = self.get_times(slot);
+        let load = |cell: &AtomicCell<Time>| {
+            Some(cell.load()).filter(|time| ![NEVER, ONGOING].contains(time))
+        };
+        SlotRecovery {
+            takeover_time: load(&times.takeover_time),
+            outage_end: load(&times.outage_end),
+            scatter_time: load(&times.scatter_time),
+        }
+    }
+
+    /// A planned move causes no error, although a client may scatter its writes after one.
+    pub fn record_scatter(&self, slot: Slot, now: Time) {
+        let times = self.get_times(slot);
+        if times.takeover_time.load().max(times.outage_end.load()) > times.handoff_time.load() {
+            times.scatter_time.store(now);
+        }
+    }
+
+    /// Call when clients begin to repeat their requests for `slot`, which has stayed available.
+    pub fn record_past_outage(&self, slot: Slot, is_silent: bool, now: Time) {
+        let times = self.get_times(slot);
+        times.follows_silence.store(is_silent);
+        _ = times.outage_end.fetch_update(|time| Some(time.max(now)));
     }
 
     #[inline]
@@ -190,8 +225,9 @@ impl TakeoverRecorder {
             else {
                 continue;
             };
-            if claim.released_epoch.is_none() {
-                self.claimed_slots.extend(range.iter());
+            match claim.released_epoch {
+                None => self.claimed_slots.extend(range.iter()),
+                Some(_) => self.recoveries.notices.record_intermediary(source.node, range.iter()),
             }
             let handoff_time = claim.released_epoch.map_or(NEVER, |_| read_time());
             for times in range.iter().map(|slot| self.recoveries.get_times(slot)) {

@@ -50,6 +50,7 @@ pub(crate) async fn accept_peers(
             Service::ReadIndex => {
                 event_loops.get_link_runtime().spawn(node.serve_read_indexes(connection));
             }
+            Service::RetryNotice => _ = tokio::spawn(node.serve_notice_request(connection)),
             Service::Forward => {
                 event_loop.spawn(async move {
                     spawn_local(serve_tunnel(Worker::get_current(node, index), connection));
@@ -72,7 +73,10 @@ fn is_other_target(node: &Node, target_address: &str) -> bool {
 async fn serve_tunnel(worker: &'static Worker, mut connection: Connection) {
     let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     let mut last_send_time = None;
-    while let Ok(request) = accept_request(&mut connection, last_send_time).await {
+    while let Ok(mut request) = accept_request(&mut connection, last_send_time).await {
+        if let Some((sender, slots)) = request.guarded_slots.take() {
+            worker.node.ownership.recoveries.notices.record_intermediary(sender, slots);
+        }
         let (remote, role) = (request.client_address, EndpointRole::Primary);
         let endpoints = Endpoints { remote, local: remote, file_descriptor: -1, role };
         let mut session = Session::new(worker, endpoints, waker.clone());
@@ -210,6 +214,7 @@ mod tests {
                 has_typed_outcomes: true,
                 awaits_loads: false,
                 scatters_retries: false,
+                guarded_slots: None,
             };
             sender.send(&request).await.unwrap();
             for stall in [20 * PARK_TIMEOUT, PARK_TIMEOUT] {

@@ -10,7 +10,7 @@ use tercet_commands::{
     find_command, resolve_command,
 };
 use tercet_log::{Slot, Time};
-use tercet_pipeline::{Outcome, Route, WaitReason};
+use tercet_pipeline::{Fingerprint, Outcome, Route, WaitReason};
 use tercet_resp::Protocol;
 
 use super::host::is_leaving;
@@ -97,8 +97,7 @@ impl Batch {
         later_input: &[u8],
     ) -> CommandResult<Dispatch> {
         use ServerCommand::*;
-        if (matches!(spec.handler, Handler::Server(Info))
-            || state.client.activity.last_command.get() == 0)
+        if (Fingerprint::depends_on(spec) || state.client.activity.last_command.get() == 0)
             && state.pipeline.get_hop_count() == 0
         {
             let previous = state.client.find_last_command();
@@ -107,12 +106,20 @@ impl Batch {
             });
         }
         state.client.activity.last_command.set(spec.index as u64 + 1);
-        let slot = self.validate_command(state, spec, arguments).map_err(|error| match error {
-            CommandError::Refused(Refusal::Moved { slot, .. }) if replies.is_empty() => {
-                state.break_redirect_loop(slot).err().unwrap_or(error)
+        if state.client.get_profile().needs_held_redirects()
+            && state.must_hold_redirect(spec, arguments, later_input, self.arrival.monotonic)
+        {
+            return Ok(Dispatch::Wait(WaitReason::Retry));
+        }
+        let slot = self.validate_command(state, spec, arguments);
+        if let Err(CommandError::Refused(Refusal::Moved { slot, .. })) = slot {
+            if state.must_await_report(spec, slot) {
+                return Ok(Dispatch::Wait(WaitReason::Retry));
+            } else if replies.is_empty() {
+                state.break_redirect_loop(slot)?;
             }
-            _ => error,
-        })?;
+        }
+        let slot = slot?;
         if state.must_hold_write(spec, slot, later_input, self.arrival.monotonic) {
             return Ok(Dispatch::Wait(WaitReason::Retry));
         }

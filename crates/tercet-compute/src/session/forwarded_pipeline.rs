@@ -23,7 +23,9 @@ use tokio::time::{sleep, timeout};
 use super::SessionState;
 use super::operation::{Completion, Operation};
 use super::parking::expects_redirects;
-use crate::forwarding::{OutcomeFormat, Request, SILENCE_TIMEOUT, TYPED_OUTCOME_VERSION, Tunnel};
+use crate::forwarding::{
+    OutcomeFormat, Request, SILENCE_TIMEOUT, TYPED_OUTCOME_VERSION, Tunnel, has_failed,
+};
 use crate::replication::{read_clocks, read_time};
 
 /// Replies of this size are sent before more are received.
@@ -58,11 +60,6 @@ enum OwnerReply {
     NotExecuted,
     /// The owner has failed and is fenced, and may have committed a write for the slot.
     Lost,
-}
-
-fn has_failed(topology: &Topology, id: NodeId, peer: &ComputeNode) -> bool {
-    let current = topology.compute_nodes.get(&id);
-    current.is_none_or(|current| current.is_down || current.incarnation != peer.incarnation)
 }
 
 impl ForwardedPipeline {
@@ -111,7 +108,10 @@ impl ForwardedPipeline {
         let is_typed = node.network.get_cluster_version() >= TYPED_OUTCOME_VERSION;
         let format = if is_typed { OutcomeFormat::Typed } else { OutcomeFormat::Text };
         let sends = self.encoded_commands.into_iter().map(async |(owner, commands)| {
-            (owner, state.send_commands(owner, &peers[&owner], commands, format).await)
+            let writes =
+                self.commands.iter().filter(|other| other.is_write && other.owner == owner);
+            let slots = writes.map(|write| write.slot).collect();
+            (owner, state.send_commands(owner, &peers[&owner], commands, slots, format).await)
         });
         let mut tunnels = BTreeMap::from_iter(join_all(sends).await);
         let (mut senders, mut inputs) = (Vec::new(), BTreeMap::new());
@@ -199,6 +199,7 @@ impl SessionState {
         id: NodeId,
         peer: &ComputeNode,
         commands: Vec<u8>,
+        written_slots: Vec<Slot>,
         format: OutcomeFormat,
     ) -> io::Result<Option<Tunnel>> {
         let open = self.node.tunnels.open(&self.node.network, peer, self.pipeline.get_hop_count());
@@ -219,6 +220,8 @@ impl SessionState {
             awaits_loads: behaviour.awaits_loads,
             scatters_retries: behaviour.scatters_retries,
             has_typed_outcomes: format == OutcomeFormat::Typed,
+            guarded_slots: Some((self.node.ownership.node_id, written_slots))
+                .filter(|(_, slots)| !behaviour.retry_window.is_zero() && !slots.is_empty()),
         };
         let connection = &mut tunnel.connection;
         let mut may_execute = !tunnel.is_new;

@@ -7,7 +7,8 @@ use tercet_cluster::Placement;
 use tercet_commands::{Refusal, find_command};
 use tercet_log::{Slot, Time};
 use tercet_pipeline::{
-    ClientProfile, ConnectionState, Handoff, Host, PipelineState, SlotObstacle, SlotRecovery,
+    ClientProfile, ConnectionLoss, ConnectionState, Handoff, Host, PipelineState, SlotObstacle,
+    SlotRecovery,
 };
 
 use super::{ReplyMode, SessionState};
@@ -146,6 +147,15 @@ impl Host for SessionHost<'_> {
         self.node.ownership.recoveries.get_recovery(slot, now)
     }
 
+    #[inline]
+    fn get_past_recovery(&self, slot: Slot) -> SlotRecovery {
+        self.node.ownership.recoveries.get_past_recovery(slot)
+    }
+
+    fn poll_scatter_report(&self, slot: Slot, now: Time) -> bool {
+        self.node.poll_scatter_report(slot, now)
+    }
+
     fn follows_silence(&self, slot: Slot) -> bool {
         self.node.ownership.recoveries.follows_silence(slot)
     }
@@ -180,6 +190,10 @@ impl Host for SessionHost<'_> {
 
     fn get_last_loss_time(&self) -> Time {
         self.node.slots.last_loss_time.load()
+    }
+
+    fn find_connection_loss(&self) -> Option<ConnectionLoss> {
+        self.node.continuity.connection_loss.load()
     }
 }
 

@@ -1,5 +1,5 @@
-//! Refuses the writes that may be a library's retries after a slot's failure, and holds those that could
-//! overtake an earlier one.
+//! Refuses the writes that may be a library's retries after a slot's failure, and holds the requests
+//! that could be overtaken, or overtake an earlier one.
 
 use tercet_commands::{CommandResult, CommandSpec, Handler, ServerCommand};
 use tercet_log::{Slot, Time};
@@ -36,20 +36,48 @@ impl SessionState {
         later_input: &[u8],
         arrival: Time,
     ) -> bool {
-        if !self.client.get_profile().may_hold_writes()
-            || !self.is_write_request(spec)
-            || (self.transaction.is_some() && !is_exec(spec))
-        {
+        if !self.client.get_profile().may_hold_writes() || !self.is_write_request(spec) {
             return false;
         }
         let Some(SlotScope::One(slot)) = self.find_scope(spec, slot) else { return false };
+        let (is_queued, now) = (self.transaction.is_some() && !is_exec(spec), read_time());
         let is_alone = || {
             let reads = iter_requests(later_input)
                 .take_while(|request| Access::from_command(request.0) == Access::Read);
             reads.map(|request| request.2).sum::<usize>() == later_input.len()
         };
         let (pipeline, host) = self.borrow_pipeline();
-        pipeline.must_hold_write(&host, slot, is_alone, arrival, read_time())
+        pipeline.must_await_report(&host, slot, now)
+            || (!is_queued && pipeline.must_hold_write(&host, slot, is_alone, arrival, now))
+    }
+
+    /// The same for a request that an earlier MOVED for `slot` covers.
+    #[cold]
+    pub(super) fn must_await_report(&mut self, spec: &CommandSpec, slot: Slot) -> bool {
+        self.is_write_request(spec) && {
+            let (pipeline, host) = self.borrow_pipeline();
+            pipeline.must_await_report(&host, slot, read_time())
+        }
+    }
+
+    /// Whether the current request must be dispatched later, because it may get MOVED.
+    #[cold]
+    pub(super) fn must_hold_redirect(
+        &mut self,
+        spec: &CommandSpec,
+        arguments: &[&[u8]],
+        later_input: &[u8],
+        arrival: Time,
+    ) -> bool {
+        let Ok(Some(slot)) = spec.get_slot(arguments) else { return false };
+        let precedes_other_write = || {
+            let harmless_requests = iter_requests(later_input).take_while(|request| {
+                request.1 == slot || Access::from_command(request.0) == Access::Read
+            });
+            harmless_requests.map(|request| request.2).sum::<usize>() < later_input.len()
+        };
+        let (pipeline, host) = self.borrow_pipeline();
+        pipeline.must_hold_redirect(&host, slot, precedes_other_write, arrival, read_time())
     }
 
     /// Call under the lock of `slot` for the `commands` of a write, which include its WATCH commands.

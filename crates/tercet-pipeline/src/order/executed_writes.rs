@@ -54,6 +54,13 @@ impl ExecutedWrites {
         (self.phase, self.slot, self.is_pipelined) = (Phase::Forwardable, Some(slot), true);
     }
 
+    /// Call if a write for another slot may follow the current request, and would be repeated with it.
+    pub fn record_later_write(&mut self) {
+        if self.phase == Phase::NoWrite {
+            (self.phase, self.slot) = (Phase::Forwardable, None);
+        }
+    }
+
     /// Call before the outcome of a request for `slot` is decided.
     #[inline]
     pub fn record_request(&mut self, slot: Slot) {

@@ -158,8 +158,9 @@ impl PendingReplies {
                 || self.last_executions.get(scope).is_some_and(|&number| number > sequence_number)
         });
         let would_repeat_effect =
-            profile.repeats_later_requests(cause) && self.last_side_effect > sequence_number;
-        if !has_later_execution && !would_repeat_effect {
+            profile.may_repeat_later_requests(cause) && self.last_side_effect > sequence_number;
+        let is_unheld_redirect = cause.is_redirect() && profile.needs_held_redirects();
+        if !has_later_execution && !would_repeat_effect && !is_unheld_redirect {
             return error;
         }
         let message = format!(

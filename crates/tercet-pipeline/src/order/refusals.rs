@@ -107,6 +107,8 @@ impl Refusals {
             return Ok(());
         };
         (self.missing_write, self.has_refused_message) = (Some(Box::new(write.clone())), true);
+        self.is_last_request_retried_here =
+            matches!(&write, MissingWrite::Refused(cause) if !cause.is_redirect());
         // Applications search an error for that code.
         let text = "The message was not published, because an earlier write has an unknown outcome \
             (UNKNOWNOUTCOME)";

@@ -44,6 +44,7 @@ impl ClientIdentity {
                 Fingerprint::LowerCaseCommands => &REDIS_RB_4,
                 Fingerprint::LowerCaseInfo => &UNNAMED_IOREDIS,
                 Fingerprint::LowerCaseHello => &UNNAMED_GO_REDIS,
+                Fingerprint::UpperCasePing => &REDISSON,
                 Fingerprint::ClientIdThenServerInfo => &FRED,
             },
             ("go-redis", _) => &GO_REDIS,
@@ -82,8 +83,10 @@ const CONFORMING: ClientProfile = ClientProfile {
     move_policy: MovePolicy::Unsubscribe,
     shard_subscriber: ShardSubscriber::Owner,
     repeats_pipeline_after_first_error: false,
+    repeats_failures_after_first_error: false,
     repeats_writes_after_cluster_down: false,
     reconnects_between_calls: false,
+    replays_on_reconnection: false,
     leaves_silent_node: false,
     overtakes_forwarded_writes: false,
     scatters_retries: false,
@@ -194,6 +197,8 @@ const IOREDIS_5: ClientProfile = ClientProfile {
 const UNNAMED_IOREDIS: ClientProfile = ClientProfile { callers: Callers::Several, ..UNNAMED };
 
 const JEDIS: ClientProfile = ClientProfile {
+    // Its first backoff ends within 1.1 s of a crash. A second one can take 10 s.
+    failover_retry: FailoverRetry::from_duration(PROMPT_RETRY_DURATION),
     forwarding: Some(Policy::Pipelines),
     callers: Callers::One,
     move_policy: MovePolicy::Keep,
@@ -205,6 +210,7 @@ const JEDIS_WITH_PUSHES: ClientProfile =
     ClientProfile { move_policy: MovePolicy::KeepUntilDrain, ..JEDIS };
 
 const LETTUCE: ClientProfile = ClientProfile {
+    replays_on_reconnection: true,
     move_policy: MovePolicy::Keep,
     shard_subscriber: ShardSubscriber::AnyNode,
     ..CONFORMING
@@ -269,6 +275,10 @@ const REDIS_RS: ClientProfile = ClientProfile {
     move_policy: MovePolicy::CloseIfOnlySubscribing,
     ..CONFORMING
 };
+
+/// Any client that starts with PING looks the same.
+const REDISSON: ClientProfile =
+    ClientProfile { repeats_failures_after_first_error: true, ..UNNAMED };
 
 const STACK_EXCHANGE: ClientProfile = ClientProfile {
     forwarding: Some(Policy::Transactions),

@@ -108,12 +108,16 @@ pub struct ClientProfile {
     pub shard_subscriber: ShardSubscriber,
     /// If a node's first reply is TRYAGAIN or CLUSTERDOWN, it repeats all of that node's requests.
     pub repeats_pipeline_after_first_error: bool,
+    /// If a node's first error is retryable, it repeats all that have failed, also with UNKNOWNOUTCOME.
+    pub repeats_failures_after_first_error: bool,
     /// After CLUSTERDOWN in a pipeline it repeats writes that have or may have taken effect, also on
     /// other nodes. After TRYAGAIN it repeats only the refused requests.
     pub repeats_writes_after_cluster_down: bool,
     /// If its connection closes, it repeats a command or pipeline of which it has read no reply, and
     /// fails any other.
     pub reconnects_between_calls: bool,
+    /// It keeps the unanswered requests of a closed connection, and sends them first when it has reopened it.
+    pub replays_on_reconnection: bool,
     /// It learns of a takeover from other nodes while the former owner has its unanswered requests, and
     /// its callers can then write to the new owner.
     pub leaves_silent_node: bool,
@@ -161,6 +165,13 @@ impl ClientProfile {
     /// Whether a MOVED makes the connection's only caller repeat the requests for other slots too.
     pub fn repeats_other_slots_after_redirect(&self) -> bool {
         self.pipeline_retry == PipelineRetry::WholeAfterRedirect && self.callers != Callers::Several
+    }
+
+    /// The same for a shared connection, on which the later requests cannot be refused. If not,
+    /// [`must_hold_redirect`](crate::PipelineState::must_hold_redirect) is always false.
+    #[inline]
+    pub fn needs_held_redirects(&self) -> bool {
+        self.pipeline_retry == PipelineRetry::WholeAfterRedirect && self.callers == Callers::Several
     }
 
     /// Whether the library cannot repeat only the refused part of a pipeline, whatever the error.

@@ -371,12 +371,18 @@ impl PipelineState {
     ) -> impl Fn(&CommandSpec, Slot, bool) -> bool {
         // `Transactions` has just been `Everything` for that request's slot.
         let policy = self.find_policy(host, now).filter(|&policy| policy != Policy::Transactions);
+        let may_be_retry = move |slot| {
+            self.is_in_retry_window(host, slot, now, now)
+                || self.replay.includes(self.arrival)
+                || (host.get_takeover_time(slot).is_some()
+                    && self.is_scattered_write(host, slot, now))
+        };
         move |spec, slot, may_write| {
             self.is_forwardable(spec)
                 && policy.is_none_or(|policy| policy.covers_command(spec))
                 && (policy != Some(Policy::AfterWrite)
                     || self.executed_writes.needs_forwarding(host.get_profile(), slot))
-                && !(may_write && self.is_in_retry_window(host, slot, now, now))
+                && !(may_write && may_be_retry(slot))
                 && !self.is_refused(SlotScope::One(slot))
                 && !self.route.is_retry_pending(slot, now)
         }

@@ -56,6 +56,7 @@ struct Connection {
     outputs: VecDeque<(Time, Output)>,
     unanswered_requests: VecDeque<Request>,
     close_time: Option<Time>,
+    is_used: bool,
     /// When a busy event loop gets to the input that has arrived.
     read_time: Option<Time>,
 }
@@ -64,7 +65,8 @@ impl Connection {
     fn new(scenario: Scenario, node: NodeIndex, now: Time) -> Self {
         let (inputs, outputs, unanswered_requests) = Default::default();
         let session = Session::new(scenario, node, now);
-        Self { session, inputs, outputs, unanswered_requests, close_time: None, read_time: None }
+        let (close_time, read_time, is_used) = Default::default();
+        Self { session, inputs, outputs, unanswered_requests, close_time, is_used, read_time }
     }
 }
 
@@ -83,6 +85,8 @@ pub struct Client {
     dropped_node: Option<NodeIndex>,
     /// Requests that are sent to a random node at these times.
     scattered_retries: VecDeque<(Time, Request)>,
+    /// Requests that are sent when these nodes have returned.
+    replays: VecDeque<(NodeIndex, Request)>,
     /// The calls as the application has seen them.
     pub finished_calls: Vec<Vec<Entry>>,
 }
@@ -102,6 +106,7 @@ impl Client {
             known_version: 0,
             dropped_node: None,
             scattered_retries: VecDeque::new(),
+            replays: VecDeque::new(),
             finished_calls: Vec::new(),
         }
     }
@@ -115,6 +120,14 @@ impl Client {
         self.follow_notification(cluster);
         for key in Vec::from_iter(self.connections.keys().copied()) {
             self.advance_connection(cluster, key);
+        }
+        if self.scenario.connects_lazily && self.dropped_node.is_some() && self.calls.is_empty() {
+            self.connections.retain(|_, connection| connection.is_used);
+        }
+        while let Some((node, request)) =
+            self.replays.pop_front_if(|entry| !cluster.is_down(entry.0))
+        {
+            self.send_request(cluster, node, request, Duration::ZERO, false);
         }
         while let Some((_, request)) = self.scattered_retries.pop_front_if(|entry| entry.0 <= now) {
             // A map that is loaded after the takeover lacks the failed node.
@@ -227,10 +240,20 @@ impl Client {
                 false => self.reload_map(cluster),
             }
             self.callers.handle_close(key);
+            let has_crashed = cluster.connection_losses[node].is_some() && cluster.is_down(node);
             for request in connection.unanswered_requests {
-                self.handle_reply(cluster, request, Reply::Closed);
+                match self.scenario.library.replays_requests && has_crashed {
+                    true => self.keep_for_replay(node, request),
+                    false => self.handle_reply(cluster, request, Reply::Closed),
+                }
             }
         }
+    }
+
+    fn keep_for_replay(&mut self, node: NodeIndex, request: Request) {
+        let (&id, call) = self.calls.range_mut(..=request.id).next_back().unwrap();
+        call.entries[request.id - id].was_unanswered = true;
+        self.replays.push_back((node, request));
     }
 
     /// Splits the requests into up to three segments at random, between which no other caller writes.
@@ -293,6 +316,7 @@ impl Client {
         let (now, key) = (cluster.now, (self.scenario.library.find_pool(request.caller), node));
         let connect = || Connection::new(self.scenario, node, now);
         let connection = self.connections.entry(key).or_insert_with(connect);
+        connection.is_used = true;
         let previous_arrival = connection.inputs.back().map_or(now, |entry| entry.0);
         if is_fragmented {
             cluster.record_event("partial request");

@@ -10,16 +10,17 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use tercet_commands::Refusal;
 use tercet_log::{NodeId, Slot, Time};
-use tercet_pipeline::{BACKLOG_DURATION, Handoff, SlotObstacle};
+use tercet_pipeline::{BACKLOG_DURATION, ConnectionLoss, Handoff, IntermediarySlots, SlotObstacle};
 
-use crate::library::{Library, RetryRule};
+use crate::library::RetryRule;
 use crate::request::{Command, Reply, Request, RequestId, View};
-use crate::scenario::Coverage;
+use crate::scenario::{Coverage, Safeguard, Scenario};
 
 pub const NODE_COUNT: usize = 3;
 pub const SLOT_COUNT: Slot = 5;
 
 const RESTART_DURATION: Duration = Duration::from_millis(1500);
+const DETECTION_DELAY: Duration = Duration::from_millis(300);
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(700);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(300);
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -44,8 +45,6 @@ pub enum Fault {
     LongScript,
     /// A node loses its connections and slots at once.
     Crash,
-    /// The same, but also of a node that has just released a slot or forwarded a request, unlike `Crash` and `Pause`.
-    ForwarderCrash,
     /// A node does nothing for some seconds, and is deposed. It keeps its connections.
     Pause,
     /// A node gets SIGTERM.
@@ -120,6 +119,8 @@ pub struct SlotState {
     pub takeover_time: Option<Time>,
     pub follows_silence: bool,
     pub outage_end: Cell<Option<Time>>,
+    /// When each node has last sent a report of a scattered write.
+    pub report_times: [Cell<Option<Time>>; NODE_COUNT],
 }
 
 pub struct Cluster {
@@ -129,6 +130,7 @@ pub struct Cluster {
     /// Each message, with the writes that had executed before it.
     pub messages: Vec<(Request, BTreeSet<RequestId>)>,
     pub loss_times: [Time; NODE_COUNT],
+    pub connection_losses: [Option<ConnectionLoss>; NODE_COUNT],
     pub is_overloaded: bool,
     pub topology_version: u64,
     pub topology_time: Time,
@@ -147,6 +149,8 @@ pub struct Cluster {
     node_fault: Option<(NodeIndex, NodeFault)>,
     /// When each node has last forwarded a request, and redirected one.
     use_times: [(Cell<Time>, Cell<Time>); NODE_COUNT],
+    intermediary_slots: [RefCell<IntermediarySlots>; NODE_COUNT],
+    guards_intermediaries: bool,
     /// Otherwise a fault that closes no connection opens no retry window, which would hide other errors.
     has_scattered_retries: bool,
     /// An owner admits requests for this long after it has last reached its storage.
@@ -160,7 +164,7 @@ pub fn make_redirect(slot: Slot, node: NodeIndex) -> Refusal {
 }
 
 impl Cluster {
-    pub fn new(mut generator: ChaCha8Rng, library: Library) -> Self {
+    pub fn new(mut generator: ChaCha8Rng, scenario: Scenario) -> Self {
         let slots = (0..usize::from(SLOT_COUNT)).map(|slot| SlotState {
             log: Vec::new(),
             committed_length: 0,
@@ -174,12 +178,14 @@ impl Cluster {
             takeover_time: None,
             follows_silence: false,
             outage_end: Cell::new(None),
+            report_times: Default::default(),
         });
         Self {
             now: Time(0) + Duration::from_secs(100),
             slots: slots.collect(),
             messages: Vec::new(),
             loss_times: [Time(0); NODE_COUNT],
+            connection_losses: [None; NODE_COUNT],
             is_overloaded: false,
             topology_version: 0,
             topology_time: Time(0),
@@ -192,7 +198,9 @@ impl Cluster {
             prints_trace: false,
             node_fault: None,
             use_times: Default::default(),
-            has_scattered_retries: library.rule == RetryRule::EachOnRandomNode,
+            intermediary_slots: Default::default(),
+            guards_intermediaries: scenario.removed_safeguard != Some(Safeguard::Intermediaries),
+            has_scattered_retries: scenario.library.rule == RetryRule::EachOnRandomNode,
             lease_duration: Duration::from_millis(*[3, 20, 300].choose(&mut generator).unwrap()),
             confirms_reads: generator.random_bool(0.8),
             generator,
@@ -224,15 +232,25 @@ impl Cluster {
     }
 
     /// Whether a planned move would keep a retry window from covering a retry.
-    fn is_known_issue(&self, fault: Fault, node: NodeIndex) -> bool {
-        let departure_times = self.slots.iter().map(|slot| slot.departure_times[node]);
-        let use_time = departure_times.fold(self.use_times[node].0.get(), Time::max);
-        match fault {
-            Fault::Crash | Fault::Pause => self.now < use_time + EXIT_DELAY,
-            Fault::Handoff => {
-                self.has_scattered_retries && self.now < self.topology_time + EXIT_DELAY
-            }
-            _ => false,
+    fn is_known_issue(&self, fault: Fault) -> bool {
+        fault == Fault::Handoff
+            && self.has_scattered_retries
+            && self.now < self.topology_time + EXIT_DELAY
+    }
+
+    pub fn record_intermediary(&self, node: NodeIndex, slot: Slot) {
+        if self.guards_intermediaries {
+            self.intermediary_slots[node].borrow_mut().record_slots([slot], self.now);
+        }
+    }
+
+    fn handle_intermediary_failure(&mut self, node: NodeIndex) {
+        for slot in self.intermediary_slots[node].take().into_affected_slots(self.now) {
+            self.record_event("failed intermediary");
+            let follows_silence = self.is_paused(node);
+            let slot = &mut self.slots[usize::from(slot)];
+            slot.outage_end.set(Some(self.now));
+            slot.follows_silence = follows_silence;
         }
     }
 
@@ -240,9 +258,7 @@ impl Cluster {
     pub fn start_fault(&mut self, fault: Fault) {
         let (now, duration) = (self.now, self.generator.random_range(2000..4000));
         let node_fault = match fault {
-            Fault::Crash | Fault::ForwarderCrash => {
-                Some(NodeFault::Down { end: now + RESTART_DURATION })
-            }
+            Fault::Crash => Some(NodeFault::Down { end: now + RESTART_DURATION }),
             Fault::Pause => {
                 Some(NodeFault::Paused { start: now, end: now + Duration::from_millis(duration) })
             }
@@ -254,7 +270,7 @@ impl Cluster {
         }
         let first_slot = self.generator.random_range(0..self.slots.len());
         let owner = self.slots[first_slot].owner;
-        if self.is_known_issue(fault, owner) {
+        if self.is_known_issue(fault) {
             return;
         }
         let is_node_wide = self.generator.random_bool(0.5) || node_fault.is_some();
@@ -262,14 +278,16 @@ impl Cluster {
             format!("{fault:?} of node {owner}, slot {first_slot}, all: {is_node_wide}")
         });
         self.node_fault = node_fault.map(|node_fault| (owner, node_fault));
+        if fault == Fault::Crash {
+            self.connection_losses[owner] = Some(ConnectionLoss::Restart(now + RESTART_DURATION));
+        }
         let fault = match fault {
             Fault::Stop => Fault::Handoff,
-            Fault::ForwarderCrash => Fault::Crash,
             fault => fault,
         };
         let is_short = self.generator.random_bool(0.5);
         let end = self.draw_time(match fault {
-            Fault::Handoff | Fault::Stop | Fault::Crash | Fault::ForwarderCrash => 0,
+            Fault::Handoff | Fault::Stop | Fault::Crash => 0,
             Fault::Takeover | Fault::Pause | Fault::Eviction | Fault::LongScript => 600,
             Fault::StorageOutage if is_short => 700,
             Fault::StorageOutage => 2500,
@@ -364,6 +382,14 @@ impl Cluster {
         let (now, (forwarding_time, redirect_time)) = (self.now, &self.use_times[node]);
         match fault {
             NodeFault::Down { end } if now >= end => None,
+            NodeFault::Down { .. } => {
+                self.handle_intermediary_failure(node);
+                Some(fault)
+            }
+            NodeFault::Paused { start, .. } if now == start + DETECTION_DELAY => {
+                self.handle_intermediary_failure(node);
+                Some(fault)
+            }
             NodeFault::Paused { start, end } if now >= end => {
                 self.loss_times[node] = now;
                 self.backlog_ends[node] = now + now.duration_since(start) + BACKLOG_DURATION;
@@ -378,6 +404,7 @@ impl Cluster {
                         > (redirect_time.get() + EXIT_DELAY).min(start + MAX_REDIRECT_DURATION) =>
             {
                 self.add_trace(|| format!("node {node} exits"));
+                self.intermediary_slots[node].take();
                 Some(NodeFault::Down { end: now + RESTART_DURATION })
             }
             fault => Some(fault),
@@ -429,8 +456,9 @@ impl Cluster {
                 slot.handoff =
                     is_planned.then_some(Handoff { source: NodeId(owner as u32), time: now });
                 (self.topology_version, self.topology_time) = (self.topology_version + 1, now);
-                if !is_planned {
-                    self.takeover_version = self.topology_version;
+                match is_planned {
+                    true => self.record_intermediary(owner, index as Slot),
+                    false => self.takeover_version = self.topology_version,
                 }
                 self.add_trace(|| format!("slot {index} has moved to node {successor}"));
                 for node in 0..NODE_COUNT {

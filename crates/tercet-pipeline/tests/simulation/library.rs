@@ -14,6 +14,8 @@ const RETRYABLE: &[&str] = &["MOVED", "TRYAGAIN", "CLUSTERDOWN"];
 pub enum RetryRule {
     /// The application gets every error.
     Nothing,
+    /// The same, but it repeats a call with one request after a redirect or a closed connection.
+    SingleRequests,
     /// Once it has all replies: the redirected requests, and the reads that were refused.
     RedirectsAndReads,
     /// Each redirected request, as soon as it has that reply.
@@ -72,6 +74,8 @@ pub struct Library {
     pub routes_each_command: bool,
     /// Whether it repeats a queued command alone, if MULTI and EXEC are commands of a plain pipeline.
     pub tears_transactions: bool,
+    /// Whether it sends a failed node's unanswered requests again when that node returns.
+    pub replays_requests: bool,
 }
 
 const fn make_library(
@@ -89,6 +93,7 @@ const fn make_library(
         has_transactions: true,
         routes_each_command: false,
         tears_transactions: false,
+        replays_requests: false,
     }
 }
 
@@ -109,16 +114,24 @@ pub const IOREDIS_COMMANDS: Library = Library {
     tears_transactions: true,
     ..IOREDIS
 };
+pub const IOREDIS_5_COMMANDS: Library = Library {
+    label: "ioredis 5.11",
+    notification: Notification::None,
+    tears_transactions: false,
+    ..IOREDIS_COMMANDS
+};
 pub const GLIDE: Library =
     Library { label: "GlidePy 2.7", notification: Notification::None, ..IOREDIS_COMMANDS };
-pub const JEDIS: Library = make_library("jedis 5.2", RetryRule::Nothing, Span::AllNodes, false);
+pub const JEDIS: Library =
+    make_library("jedis 5.2", RetryRule::SingleRequests, Span::AllNodes, false);
 pub const LETTUCE_6: Library = Library {
     has_transactions: false,
+    replays_requests: true,
     ..make_library("Lettuce 6.3", RetryRule::EachRedirectAtOnce, Span::AllNodes, true)
 };
 pub const LETTUCE: Library = Library { label: "Lettuce 7.9", ..LETTUCE_6 };
 pub const NODE_REDIS_4: Library =
-    make_library("node-redis 1.6", RetryRule::WholeAfterRedirect, Span::OneSlot, true);
+    make_library("node-redis 1.6", RetryRule::WholeAfterRedirect, Span::OneNode, true);
 pub const NODE_REDIS: Library = Library {
     notification: Notification::Takeovers,
     ..make_library("node-redis 6.4", RetryRule::Nothing, Span::OneSlot, true)
@@ -192,6 +205,9 @@ impl Library {
                 "(ioredis)" => {
                     Fingerprint::Unknown.add_command(None, find_spec("info"), &[b"info"])
                 }
+                "(Redisson)" => {
+                    Fingerprint::Unknown.add_command(None, find_spec("ping"), &[b"PING"])
+                }
                 "(fred)" => Fingerprint::ClientIdThenServerInfo,
                 _ => Fingerprint::Unknown,
             },
@@ -230,6 +246,11 @@ impl RetryRule {
             | Self::EachRedirectAtOnce
             | Self::EachOnRandomNode
             | Self::UnansweredBeforeRedirected => Vec::new(),
+            Self::SingleRequests => select(&|entry| {
+                entries.len() == 1
+                    && !entry.request.is_transaction()
+                    && (has_code(entry, MOVED) || is_unanswered(entry))
+            }),
             Self::RedirectsAndReads => select(&|entry| {
                 has_code(entry, MOVED)
                     || (!entry.request.is_write() && has_code(entry, UNAVAILABLE))

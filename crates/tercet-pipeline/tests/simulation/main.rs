@@ -54,6 +54,11 @@ fn make_refusal_end_scenario(library: Library) -> Scenario {
     Scenario { allows_stale_refusals: false, publishes: false, ..scenario }
 }
 
+fn make_idle_scenario(library: Library, connects_lazily: bool) -> Scenario {
+    let scenario = make_single_fault_scenario(library, PlainPipelines, &[Crash]);
+    Scenario { is_idle: true, connects_lazily, caller_count: 1, max_gap_ms: 5, ..scenario }
+}
+
 fn list_scenarios(library: Library) -> Vec<Scenario> {
     let mut fault_lists = vec![PAUSES, &[Stop]];
     // These repeat a write after a closed connection, and have no retry window.
@@ -159,10 +164,11 @@ fn unawaited_writes_of_node_redis_keep_their_order_through_planned_moves() {
 
 #[test]
 fn first_writes_of_an_idle_client_keep_their_order_long_after_a_crash() {
-    let scenario = make_single_fault_scenario(GLIDE, PlainPipelines, &[Crash]);
-    let coverage = Scenario { is_idle: true, caller_count: 1, max_gap_ms: 5, ..scenario }
-        .assert_no_violation();
-    assert!(coverage.contains("held write") && coverage.contains("retry window"));
+    for (library, connects_lazily) in [(GLIDE, false), (IOREDIS_5_COMMANDS, true)] {
+        let coverage = make_idle_scenario(library, connects_lazily).assert_no_violation();
+        assert!(coverage.contains("held write") && coverage.contains("retry window"));
+        assert_eq!(coverage.contains("scatter report"), connects_lazily);
+    }
 }
 
 /// The rest of a pipeline that has had MOVED is not forwarded, however late it comes.
@@ -191,6 +197,9 @@ fn removing_a_safeguard_causes_a_violation() {
         (PartialRequests, make_slot_scenario(RUEIDIS)),
         (Wakeups, make_slot_scenario(RUEIDIS)),
         (LastByte, make_refusal_end_scenario(GO_REDIS)),
+        (HeldRedirects, Scenario::new(NODE_REDIS_4, &[Handoff])),
+        (ScatterReports, make_idle_scenario(IOREDIS_5_COMMANDS, true)),
+        (Intermediaries, Scenario::new(REDIS_RS, CRASHES)),
         (Barrier, Scenario::new(FRED, &[Stop])),
         (NullForWatch, make_single_fault_scenario(IOREDIS, Watches, &[Handoff])),
         (TakeoverInTunnel, Scenario::new(IOREDIS_COMMANDS, CRASHES)),
@@ -209,6 +218,9 @@ fn removing_a_behaviour_from_a_profile_causes_a_violation() {
     let changes: [(Scenario, Change); _] = [
         (make_slot_scenario(GO_REDIS), |profile| {
             profile.repeats_pipeline_after_first_error = false
+        }),
+        (Scenario::new(REDISSON, &[StorageOutage, Eviction, LongScript]), |profile| {
+            profile.repeats_failures_after_first_error = false
         }),
         (make_slot_scenario(REDIS_PY), |profile| profile.repeats_writes_after_cluster_down = false),
         (make_slot_scenario(VALKEY_PY), |profile| {
@@ -239,10 +251,12 @@ fn removing_a_behaviour_from_a_profile_causes_a_violation() {
         (make_unawaited_scenario(IOREDIS_COMMANDS, &[Pause]), |profile| {
             profile.failover_retry.duration_after_silence = Duration::from_millis(1)
         }),
+        (Scenario::new(LETTUCE, &[Crash]), |profile| profile.replays_on_reconnection = false),
         (make_planned_scenario(NODE_REDIS), |profile| profile.forwarding = None),
         (make_planned_scenario(REDIS_RS), |profile| profile.forwarding = None),
     ];
-    let guarded_libraries = [GLIDE, GO_REDIS, IOREDIS_COMMANDS, REDIS_PY, REDIS_RS, VALKEY_PY];
+    let guarded_libraries =
+        [GLIDE, GO_REDIS, IOREDIS_COMMANDS, JEDIS, REDIS_PY, REDIS_RS, VALKEY_PY];
     let crashes = guarded_libraries.map(|library| (Scenario::new(library, &[Crash]), unguard));
     for (mut scenario, change) in changes.into_iter().chain(crashes) {
         change(&mut scenario.profile);
@@ -278,16 +292,15 @@ fn known_issue_handoff_reorders_unawaited_writes() {
 }
 
 #[test]
-fn known_issue_redisson_repeats_a_write_of_unknown_outcome() {
-    expect_repeated_write(Scenario::new(REDISSON, &SLOT_FAULTS));
+fn redisson_repeats_no_write_of_unknown_outcome_behind_a_refusal() {
+    Scenario::new(REDISSON, &[StorageOutage, Eviction, LongScript]).assert_no_violation();
+    make_single_fault_scenario(REDISSON, Pipelines, &[Takeover, Handoff, Pause])
+        .assert_no_violation();
 }
 
 #[test]
-fn known_issue_node_redis_4_repeats_a_write_behind_a_redirect_for_another_slot() {
-    expect_repeated_write(Scenario::new(
-        Library { span: Span::OneNode, ..NODE_REDIS_4 },
-        &[Handoff],
-    ));
+fn known_issue_redisson_repeats_a_write_of_unknown_outcome() {
+    expect_repeated_write(Scenario::new(REDISSON, &SLOT_FAULTS));
 }
 
 #[test]
@@ -299,9 +312,4 @@ fn known_issue_crash_repeats_a_write_of_a_library_without_a_retry_window() {
 fn known_issue_write_to_a_silent_node_is_repeated_after_the_retry_window() {
     let client_timeout = Some(Duration::from_millis(1900));
     expect_repeated_write(Scenario { client_timeout, ..Scenario::new(GO_REDIS, &[Pause]) });
-}
-
-#[test]
-fn known_issue_crash_of_a_forwarding_node_repeats_a_write() {
-    expect_repeated_write(Scenario::new(REDIS_RS, &[Handoff, ForwarderCrash]));
 }

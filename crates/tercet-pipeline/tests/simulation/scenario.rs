@@ -40,6 +40,9 @@ pub enum Safeguard {
     NullForWatch,
     TakeoverInTunnel,
     QueueDelay,
+    HeldRedirects,
+    ScatterReports,
+    Intermediaries,
 }
 
 #[derive(Clone, Copy)]
@@ -55,6 +58,8 @@ pub struct Scenario {
     pub max_delay_ms: u64,
     /// The callers start long after the faults, on connections that predate those.
     pub is_idle: bool,
+    /// Such callers open their connections to the surviving nodes only on first use.
+    pub connects_lazily: bool,
     /// Between two requests of a pipeline. One inside a request can be five times as long.
     pub max_gap_ms: u64,
     /// After this time the client closes its connection to a silent node.
@@ -80,6 +85,7 @@ impl Scenario {
             max_fault_count: usize::MAX,
             max_delay_ms: 120,
             is_idle: false,
+            connects_lazily: false,
             max_gap_ms: 40,
             client_timeout: None,
             // Other libraries may share a connection, so their messages are published in any case.
@@ -135,7 +141,7 @@ impl Scenario {
     }
 
     fn make_cluster(self, seed: u64) -> Cluster {
-        Cluster::new(ChaCha8Rng::seed_from_u64(seed), self.library)
+        Cluster::new(ChaCha8Rng::seed_from_u64(seed), self)
     }
 
     /// The first violation in `seed_count` runs, and its seed.

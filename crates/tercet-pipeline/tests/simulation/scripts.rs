@@ -25,7 +25,7 @@ struct Run {
 
 impl Run {
     fn new(library: Library) -> Self {
-        let mut cluster = Cluster::new(ChaCha8Rng::seed_from_u64(0), library);
+        let mut cluster = Cluster::new(ChaCha8Rng::seed_from_u64(0), Scenario::new(library, &[]));
         (cluster.lease_duration, cluster.confirms_reads) = (Duration::from_millis(200), true);
         cluster.has_recent_takeover = true;
         let session = Session::new(Scenario::new(library, &[]), 0, cluster.now);
@@ -249,4 +249,12 @@ fn transaction_without_its_usual_watch_fails_once_after_a_move() {
     let mut run = Run::new(GLIDE);
     run.send(&[(Watch, 0), (WatchedTransaction, 0)]).advance(20).move_slot(1, 0);
     run.send(&[(Transaction, 1), (Transaction, 1)]).advance(20).assert_codes("OK OK EXECABORT OK");
+}
+
+#[test]
+fn error_of_a_refused_message_awaits_the_end_of_its_pipeline() {
+    let mut run = Run::new(GO_REDIS);
+    run.start_fault(LongScript, 0, 1000).send(&[(Write, 0)]).advance(90).send(&[(Write, 0)]);
+    run.advance(20).send(&[(Publish, 0)]).advance(30).assert_codes("BUSY BUSY");
+    run.advance(30).assert_codes("BUSY");
 }

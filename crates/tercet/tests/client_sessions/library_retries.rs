@@ -33,7 +33,7 @@ fn run_without_quorum(cluster: &Cluster, library: (&str, &str), pipeline: &str) 
 
 /// go-redis sends all of a node's commands again if the first gets TRYAGAIN or CLUSTERDOWN.
 #[test]
-fn refused_fetch_refuses_the_whole_pipeline_of_go_redis() {
+fn refused_fetch_refuses_the_whole_pipeline_of_go_redis_and_redisson() {
     let mut cluster = start_single_node();
     let fill = "for n = 1, 20000 do redis.call('ZADD', KEYS[1], n, string.rep('x', 1000) .. n) end";
     cluster.connect().call_until_success(["EVAL", fill, "1", "board"]);
@@ -48,7 +48,9 @@ fn refused_fetch_refuses_the_whole_pipeline_of_go_redis() {
     // Before version 9.1, and with `DisableIdentity`, it sends no name.
     let mut unnamed_client = Client::connect_to_first(&cluster);
     unnamed_client.call("hello 3");
-    for mut client in [named_client, unnamed_client] {
+    let mut redisson_client = Client::connect_to_first(&cluster);
+    redisson_client.assert_replies("CLIENT SETNAME game\nPING", "+OK | +PONG");
+    for mut client in [named_client, unnamed_client, redisson_client] {
         client.assert_replies(pipeline, "-TRYAGAIN... | -TRYAGAIN... | -TRYAGAIN...");
         client.wait_for_reply("EXISTS count", "0");
     }

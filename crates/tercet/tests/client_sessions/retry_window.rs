@@ -9,7 +9,7 @@ use tercet_testkit::{
     Cluster, ClusterClient, DEFAULT_TIMEOUT, NodeIndex, Role, wait_for_value, wait_until,
 };
 
-use crate::forwarding::count_forwarded_commands;
+use crate::forwarding::{connect_as, count_forwarded_commands};
 use crate::support::{Client, drain_owner};
 use crate::uncommitted_writes::resume_storage;
 
@@ -60,7 +60,7 @@ fn kill_owner(cluster: &Cluster) {
 fn only_writes_of_retrying_libraries_for_the_slots_of_a_takeover_are_refused() {
     let cluster = Cluster::start();
     let [scripts, transactions, glide, unaffected @ ..] =
-        ["ioredis", "ioredis", "GlidePy", "node-redis", "rueidis", "jedis", "unknown"]
+        ["ioredis", "ioredis", "GlidePy", "node-redis", "rueidis", "Lettuce", "unknown"]
             .map(|library| connect_to_others(&cluster, library));
     kill_owner(&cluster);
     for clients in unaffected {
@@ -193,4 +193,63 @@ fn write_that_awaits_the_end_of_a_storage_outage_is_refused() {
 #[test]
 fn forwarded_write_that_awaits_the_end_of_a_storage_outage_is_refused() {
     assert_refusal_after_storage_outage("b", "INCR a\nINCR c");
+}
+
+#[test]
+fn crash_of_a_forwarding_node_opens_a_window_for_the_forwarded_writes() {
+    let cluster = Cluster::start();
+    let [mut written_client, mut read_client] = ["b", "c"]
+        .map(|key| Client::connect_to_owner(&cluster, key).set_library("ioredis", "5.11.1"));
+    let forwarder = cluster.find_owner("a");
+    connect_as(&cluster, "ioredis", "5.11.1").assert_replies("INCR b\nGET c", "1 | null");
+    cluster.kill(forwarder);
+    written_client.wait_for_reply("INCRBY b 0", "has just recovered from a failure");
+    read_client.assert_replies("INCR c", "1");
+    written_client.wait_for_reply("SET b 5 GET", "\"1\"");
+}
+
+#[test]
+fn crash_just_after_a_handoff_opens_a_window() {
+    let cluster = Cluster::start();
+    let (source, clients) = (cluster.find_owner("a"), connect_to_others(&cluster, "redis-py"));
+    cluster.run_command(&["drain", &cluster.node(source).address, "--no-wait"]);
+    let [mut client, _] = select_clients(&cluster, clients);
+    cluster.kill(source);
+    client.wait_for_reply("INCRBY a 0", "has just recovered from a failure");
+}
+
+#[test]
+fn exit_just_after_forwarding_opens_no_window() {
+    let cluster = Cluster::start();
+    let forwarder = cluster.find_owner("a");
+    let mut client = Client::connect_to_owner(&cluster, "b").set_library("redis-py", "8.2.1");
+    let mut forwarded_client = connect_as(&cluster, "ioredis", "5.11.1");
+    drain_owner(&cluster, "a");
+    forwarded_client.assert_replies("INCR b\nGET c", "1 | null");
+    forwarded_client.close();
+    cluster.terminate(forwarder);
+    client.assert_replies("MULTI\nINCR b\nEXEC", "+OK | +QUEUED | [2]");
+}
+
+/// Lettuce keeps the unanswered requests for a failed node until that returns.
+#[test]
+fn first_writes_of_a_reopened_connection_are_refused_only_after_a_crash() {
+    let mut cluster = Cluster::start();
+    let index = cluster.find_owner("a");
+    let send_writes = |cluster: &mut Cluster, expected: &str| {
+        cluster.restart(index);
+        let node = cluster.node(index);
+        wait_until("the node is ready", DEFAULT_TIMEOUT, || {
+            node.fetch_path("/ready").contains("200 OK")
+        });
+        let mut client = Client::connect(&node.address).set_library("Lettuce", "6.3.2");
+        client.assert_replies("GET b\nINCR b\nINCR c", expected);
+        client
+    };
+    cluster.terminate(index);
+    send_writes(&mut cluster, "null | 1 | 1");
+    cluster.kill(index);
+    let refusal = "-UNKNOWNOUTCOME This node has recovered from a failure...";
+    send_writes(&mut cluster, &format!("'1' | {refusal} | {refusal}"))
+        .wait_for_reply("SET b 5 GET", "\"1\"");
 }

@@ -21,7 +21,7 @@ pub fn find_limits(
         (Reordered, ConcurrentCommands) => is_move || (event == Crash && is_any(&["node-redis"])),
         // Another thread changes the map while the pipeline is routed.
         (Reordered, _) if case.library == "redis-py" => is_move && case.usage == Usage::Shared,
-        // The client's new connections look like those of a new client.
+        // A forwarded write does not show that the client has sent it to a random node.
         (Reordered, _) => {
             event == StorageOutage && case.usage == Usage::Idle && is_any(&["ioredis"])
         }

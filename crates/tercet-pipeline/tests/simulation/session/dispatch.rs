@@ -57,6 +57,27 @@ impl Session {
             }
         }
         let host = self.connection.make_host(cluster);
+        let precedes_other_write = || {
+            self.has_fragment
+                || self.input.iter().any(|later| later.is_write() && later.slot != slot)
+        };
+        if self.applies(Safeguard::HeldRedirects)
+            && self.pipeline.must_hold_redirect(
+                &host,
+                slot,
+                precedes_other_write,
+                self.arrival,
+                now,
+            )
+        {
+            return false;
+        }
+        if request.is_write()
+            && self.applies(Safeguard::ScatterReports)
+            && self.pipeline.must_await_report(&host, slot, now)
+        {
+            return false;
+        }
         if let Err(error) = self.pipeline.admit_request(&host, spec, request.find_key_slot())
             && self.applies(Safeguard::RefusalOfLaterRequests)
         {
@@ -118,6 +139,9 @@ impl Session {
     fn queue_write(&mut self, cluster: &Cluster, slot: Slot) -> CommandResult<bool> {
         let (host, spec, now) =
             (self.connection.make_host(cluster), find_spec("incr"), cluster.now);
+        if self.pipeline.must_await_report(&host, slot, now) {
+            return Ok(false);
+        }
         self.pipeline.admit_request(&host, spec, Some(slot))?;
         if host.is_served(slot) {
             return Ok(true);

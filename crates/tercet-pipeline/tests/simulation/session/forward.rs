@@ -59,6 +59,9 @@ impl Session {
         self.pipeline.record_forwarding(&host, slot, request.is_transaction(), now);
         self.pipeline_end.withhold_redirect(&self.pipeline, self.arrival, now);
         cluster.record_forwarding(node);
+        for write in requests.iter().filter(|request| request.is_write()) {
+            cluster.record_intermediary(node, write.slot);
+        }
         let profile = *ClientIdentity::default().find_profile();
         let mut owner = Box::new(Self::new(Scenario { profile, ..self.scenario }, owner, now));
         let behaviour = self.pipeline.get_owner_behaviour(host.get_profile());

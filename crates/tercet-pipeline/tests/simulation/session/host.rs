@@ -2,13 +2,17 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tercet_log::{Slot, Time};
 use tercet_pipeline::{
-    ClientProfile, ConnectionState, Handoff, Host, Refusal, SlotObstacle, SlotRecovery,
+    ClientProfile, ConnectionLoss, ConnectionState, Handoff, Host, Refusal, SCATTER_REPORT_TIMEOUT,
+    SlotObstacle, SlotRecovery,
 };
 
 use crate::cluster::{Cluster, NodeIndex, SlotVersion, make_redirect};
+
+const REPORT_LATENCY: Duration = Duration::from_millis(3);
 
 /// The part of a session that the state machine does not own.
 pub struct Connection {
@@ -107,12 +111,34 @@ impl Host for Node<'_> {
     }
 
     fn get_recovery(&self, slot: Slot, now: Time) -> SlotRecovery {
-        let state = self.cluster.get_slot(slot);
-        let outage_end = state.outage_end.get().map(|time| time.min(now));
+        let outage_end = self.cluster.get_slot(slot).outage_end.get().map(|time| time.min(now));
+        SlotRecovery {
+            outage_end: outage_end.filter(|_| self.is_served(slot)),
+            ..self.get_past_recovery(slot)
+        }
+    }
+
+    fn get_past_recovery(&self, slot: Slot) -> SlotRecovery {
+        let (state, now) = (self.cluster.get_slot(slot), self.cluster.now);
+        let report_times = state.report_times.iter().filter_map(Cell::get);
+        let arrivals = report_times.map(|time| time + REPORT_LATENCY).filter(|&time| time <= now);
+        let is_served = self.is_served(slot);
         SlotRecovery {
             takeover_time: state.takeover_time,
-            outage_end: outage_end.filter(|_| self.is_served(slot)),
+            outage_end: state.outage_end.get().filter(|&time| is_served && time <= now),
+            scatter_time: match is_served {
+                true => arrivals.max().filter(|_| state.handoff.is_none()),
+                false => state.report_times[self.index].get(),
+            },
         }
+    }
+
+    fn poll_scatter_report(&self, slot: Slot, now: Time) -> bool {
+        let cell = &self.cluster.get_slot(slot).report_times[self.index];
+        let time = cell.get().filter(|&time| now <= time + SCATTER_REPORT_TIMEOUT).unwrap_or(now);
+        cell.set(Some(time));
+        self.cluster.record_event("scatter report");
+        now >= time + 2 * REPORT_LATENCY
     }
 
     fn follows_silence(&self, slot: Slot) -> bool {
@@ -145,5 +171,9 @@ impl Host for Node<'_> {
 
     fn get_last_loss_time(&self) -> Time {
         self.cluster.loss_times[self.index]
+    }
+
+    fn find_connection_loss(&self) -> Option<ConnectionLoss> {
+        self.cluster.connection_losses[self.index]
     }
 }

@@ -195,3 +195,14 @@ fn stopping_node_ends_forwarding_for_clients_that_keep_writing() {
         assert!(outcome.starts_with(expected), "{outcome} lacks prefix {expected}");
     }
 }
+
+#[test]
+fn node_redis_4_gets_no_redirect_ahead_of_a_write_for_another_slot() {
+    let cluster = Cluster::start();
+    connect_as_node_redis_4(&cluster).assert_replies("GET b\nINCR a", "null | 1");
+    connect_as_node_redis_4(&cluster)
+        .assert_replies("GET b\nGET a\nINCR b", "-MOVED... | '1' | -MOVED...");
+    let mut client = connect_as_node_redis_4(&cluster);
+    client
+        .assert_replies("BLPOP b 0\nINCR a", "-UNKNOWNOUTCOME The command was not executed... | 2");
+}

@@ -1,0 +1,178 @@
+//! Tells a slot's owner of the retries that a failure elsewhere causes, so that it can
+//! [refuse them](tercet_pipeline::PipelineState::is_in_retry_window).
+
+use std::collections::BTreeMap;
+use std::future::pending;
+use std::io;
+use std::io::ErrorKind::ConnectionRefused;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tercet_cluster::{ComputeNode, Topology};
+use tercet_log::{NodeId, SLOT_COUNT, Slot, Time};
+use tercet_net::{Connection, Service};
+use tercet_pipeline::{IntermediarySlots, SCATTER_REPORT_TIMEOUT};
+use tercet_wire::ClusterVersion;
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
+
+use super::{OPEN_TIMEOUT, has_failed};
+use crate::node::Node;
+use crate::replication::read_time;
+
+/// An earlier release closes the connection, which looks like a crash.
+const RETRY_NOTICE_VERSION: ClusterVersion = ClusterVersion(6);
+
+/// The only message of [`Service::RetryNotice`]. The answer is empty.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum NoticeRequest {
+    /// A client has sent a write for this slot to a random node.
+    ReportScatter(Slot),
+    /// Answered when the node exits without leaving a request unanswered.
+    AwaitExit,
+}
+
+#[derive(Default)]
+pub(crate) struct RetryNotices {
+    /// With whether a task is watching that node.
+    intermediaries: Mutex<BTreeMap<NodeId, (IntermediarySlots, bool)>>,
+    has_new_intermediary: Notify,
+    /// For each slot, when its last report was sent, and whether that has ended.
+    scatter_reports: Mutex<BTreeMap<Slot, (Time, bool)>>,
+    has_exited: watch::Sender<bool>,
+}
+
+impl RetryNotices {
+    /// See [`IntermediarySlots::record_slots`].
+    pub fn record_intermediary(&self, id: NodeId, slots: impl IntoIterator<Item = Slot>) {
+        let mut intermediaries = self.intermediaries.lock();
+        let (recent_slots, is_watched) = intermediaries.entry(id).or_default();
+        let valid_slots = slots.into_iter().filter(|&slot| usize::from(slot) < SLOT_COUNT);
+        recent_slots.record_slots(valid_slots, read_time());
+        if !*is_watched {
+            self.has_new_intermediary.notify_one();
+        }
+    }
+
+    /// Call once no client awaits a reply.
+    pub async fn announce_exit(&self) {
+        self.has_exited.send_replace(true);
+        _ = timeout(OPEN_TIMEOUT, self.has_exited.closed()).await;
+    }
+}
+
+impl Node {
+    fn get_retry_notices(&self) -> &RetryNotices {
+        &self.ownership.recoveries.notices
+    }
+
+    async fn send_notice_request(&self, address: &str, request: NoticeRequest) -> io::Result<()> {
+        let mut connection = self.network.connect(address, Service::RetryNotice).await?;
+        connection.send(&request).await?;
+        connection.receive().await
+    }
+
+    pub async fn serve_notice_request(&self, mut connection: Connection) -> io::Result<()> {
+        let mut has_exited = self.get_retry_notices().has_exited.subscribe();
+        match timeout(OPEN_TIMEOUT, connection.receive()).await?? {
+            NoticeRequest::ReportScatter(slot) if usize::from(slot) < SLOT_COUNT => {
+                self.ownership.recoveries.record_scatter(slot, read_time())
+            }
+            NoticeRequest::ReportScatter(_) => return Err(io::ErrorKind::InvalidData.into()),
+            NoticeRequest::AwaitExit => tokio::select! {
+                _ = has_exited.wait_for(|&has_exited| has_exited) => {}
+                result = connection.receive() => return result,
+            },
+        }
+        connection.send(&()).await
+    }
+
+    /// See [`tercet_pipeline::Host::poll_scatter_report`].
+    pub fn poll_scatter_report(&'static self, slot: Slot, now: Time) -> bool {
+        let reports = &self.get_retry_notices().scatter_reports;
+        let topology = self.controller.get_topology();
+        let owner = self.find_owner(&topology, slot).and_then(|id| topology.compute_nodes.get(&id));
+        let Some(owner) =
+            owner.filter(|_| self.network.get_cluster_version() >= RETRY_NOTICE_VERSION)
+        else {
+            return true;
+        };
+        let mut locked_reports = reports.lock();
+        if let Some(&(time, has_ended)) = locked_reports.get(&slot)
+            && now <= time + SCATTER_REPORT_TIMEOUT
+        {
+            return has_ended;
+        }
+        locked_reports.insert(slot, (now, false));
+        self.ownership.recoveries.record_scatter(slot, now);
+        let address = owner.bus_address.clone();
+        tokio::spawn(async move {
+            let request = self.send_notice_request(&address, NoticeRequest::ReportScatter(slot));
+            _ = timeout(SCATTER_REPORT_TIMEOUT, request).await;
+            reports.lock().entry(slot).and_modify(|report| report.1 |= report.0 == now);
+        });
+        false
+    }
+
+    /// Keeps one task, on the current runtime, for each intermediary.
+    pub async fn watch_intermediaries(&'static self) {
+        let notices = self.get_retry_notices();
+        loop {
+            notices.has_new_intermediary.notified().await;
+            if self.network.get_cluster_version() < RETRY_NOTICE_VERSION {
+                continue;
+            }
+            for (&id, (_, is_watched)) in notices.intermediaries.lock().iter_mut() {
+                if !std::mem::replace(is_watched, true) {
+                    tokio::spawn(self.watch_intermediary(id));
+                }
+            }
+        }
+    }
+
+    async fn watch_intermediary(&self, id: NodeId) {
+        let end = match self.controller.get_topology().compute_nodes.get(&id) {
+            Some(peer) => self.wait_for_end(id, peer).await,
+            None => PeerEnd::Exit,
+        };
+        let entry = self.get_retry_notices().intermediaries.lock().remove(&id);
+        let (slots, now) = (entry.expect("only this task removes it").0, read_time());
+        if end != PeerEnd::Exit {
+            for slot in slots.into_affected_slots(now) {
+                self.ownership.recoveries.record_past_outage(slot, end == PeerEnd::Silence, now);
+            }
+        }
+    }
+
+    /// A crash closes this connection together with those of the clients, long before the controllers
+    /// notice it.
+    async fn wait_for_end(&self, id: NodeId, peer: &ComputeNode) -> PeerEnd {
+        use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+        let wait_for_close = async {
+            let result =
+                self.send_notice_request(&peer.bus_address, NoticeRequest::AwaitExit).await;
+            match result.map_err(|error| error.kind()) {
+                Ok(()) => PeerEnd::Exit,
+                Err(ConnectionRefused | ConnectionReset | BrokenPipe | UnexpectedEof) => {
+                    PeerEnd::Crash
+                }
+                Err(_) => pending().await,
+            }
+        };
+        let mut topologies = self.controller.watch_topology();
+        let has_failed = |topology: &Arc<Topology>| has_failed(topology, id, peer);
+        tokio::select! {
+            biased;
+            end = wait_for_close => end,
+            _ = topologies.wait_for(has_failed) => PeerEnd::Silence,
+        }
+    }
+}
+
+#[derive(PartialEq, Eq)]
+enum PeerEnd {
+    Exit,
+    Crash,
+    Silence,
+}
