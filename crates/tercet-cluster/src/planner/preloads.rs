@@ -81,11 +81,15 @@ fn find_useful_preload(
     let Some(report) = owner_report else { return Preload::HotKeys };
     let has_data =
         report.slots.iter().any(|load| range.contains(load.slot) && load.memory_bytes > 0);
+    let is_in_use = report.slots.iter().any(|load| load.operations_per_second > 0);
     if !has_data && !report.is_brief {
         Preload::Nothing
     } else if would_preload_cold_keys(round, report) {
         Preload::LargeKeys
-    } else if round.topology.has_hot_key_lists() && report.partly_resident_slot_count == 0 {
+    } else if round.topology.has_hot_key_lists()
+        && is_in_use
+        && report.partly_resident_slot_count == 0
+    {
         Preload::AllKeys
     } else {
         Preload::HotKeys

@@ -31,7 +31,7 @@ impl Launch {
         let version = tercet_wire::ClusterVersion::MAX;
         cluster.execute_command(ClientCommand::RaiseClusterVersion(version)).unwrap();
         for slot in SlotRange::ALL.iter() {
-            let load = SlotLoad { slot, operations_per_second: 0, memory_bytes: 1 };
+            let load = SlotLoad { slot, operations_per_second: 1, memory_bytes: 1 };
             cluster.slot_loads.insert(slot, load);
         }
         cluster.is_loading_stalled = true;
@@ -223,11 +223,23 @@ fn growth_at_zipf_099_leaves_each_hot_slot_a_node_of_its_own() {
 }
 
 #[test]
-fn only_a_move_that_can_wait_preloads_all_keys() {
+fn only_slots_that_are_in_use_and_can_wait_move_with_all_keys() {
     type Event = fn(&mut Launch, NodeId);
-    let cases: [(Event, u32, Preload); 4] = [
+    let cases: [(Event, u32, Preload); 5] = [
         (|launch, _| launch.grow_to(12), 0, Preload::AllKeys),
         (|launch, _| launch.grow_to(12), 1, Preload::HotKeys),
+        (
+            |launch, _| {
+                launch
+                    .cluster
+                    .slot_loads
+                    .values_mut()
+                    .for_each(|load| load.operations_per_second = 0);
+                launch.grow_to(12);
+            },
+            0,
+            Preload::HotKeys,
+        ),
         (|launch, node| launch.cluster.planner.request_removal(vec![node]), 0, Preload::AllKeys),
         (|launch, node| _ = launch.cluster.set_draining(node, true), 0, Preload::HotKeys),
     ];

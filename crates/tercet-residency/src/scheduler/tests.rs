@@ -112,3 +112,28 @@ fn successor_reads_hot_keys_from_several_replica_sets_at_once() {
     let set_indexes = loads.iter().map(|load| load.destinations[0].slot / 5);
     assert_eq!(BTreeSet::from_iter(set_indexes), BTreeSet::from([0, 1]));
 }
+
+#[test]
+fn preload_of_all_keys_is_reduced_to_the_hot_keys_if_it_does_not_fit() {
+    for (missing_bytes, excess_bytes, expected) in
+        [(400, 0, Goal::AllKeys), (500, 0, Goal::HotKeys), (400, 1, Goal::HotKeys)]
+    {
+        let mut scheduler = create_scheduler();
+        scheduler.enable_hot_keys();
+        for slot in [0, 1] {
+            scheduler.set_goal(slot, [1, 2, 3].map(NodeId), Goal::AllKeys);
+            scheduler.entries.get_mut(slot).unwrap().listing = Some(Box::default());
+            scheduler.replace_follower(slot, true);
+            let entry = scheduler.entries.get_mut(slot).unwrap();
+            entry.listing.as_mut().unwrap().estimated_bytes =
+                entry.get_memory_bytes() + missing_bytes;
+            entry.scan_count = 1;
+        }
+        let (limit_bytes, used_bytes) = (1 << 30, (1 << 30) - 900);
+        let memory = MemoryStatus { limit_bytes, used_bytes, excess_bytes, ..Default::default() };
+        let loads = scheduler.start_loads(Time(0), memory);
+        assert_eq!([0, 1].map(|slot| scheduler.get_goal(slot)), [Some(expected); 2]);
+        let trim_count = loads.iter().filter(|load| matches!(load.work, Work::Trim(..))).count();
+        assert_eq!(trim_count, if expected == Goal::HotKeys { 2 } else { 0 });
+    }
+}
