@@ -213,6 +213,20 @@ impl CommandSpec {
         }
     }
 
+    /// Whether the command can execute in a transaction of [`tercet_data::SlotTable::begin_shared`].
+    #[inline]
+    pub fn can_read_shared(
+        &self,
+        table: &tercet_data::SlotTable,
+        now_ms: u64,
+        arguments: &[&[u8]],
+    ) -> bool {
+        // SORT_RO reads keys that it does not declare.
+        self.is_pure_read()
+            && self.name != "sort_ro"
+            && self.get_keys(arguments).all(|key| table.can_read_shared(key, now_ms))
+    }
+
     /// The keys that Redis looks up for reading, and so reports with `keymiss` if they are absent.
     fn iter_read_keys<'a>(&'a self, arguments: &'a [&'a [u8]]) -> impl Iterator<Item = &'a [u8]> {
         let reads_all_keys = match self.name {

@@ -3,6 +3,10 @@
 //! Redis generates digits with Grisu2 (Loitsch, 2010). Its output always parses back to the same
 //! double but is not always the shortest, so a shortest-digits library gives different replies.
 
+use std::cell::RefCell;
+
+use crate::digits::{DIGIT_COUNT, POWERS_OF_TEN_U64, count_digits, encode_digits, encode_group};
+
 /// Rounded 64-bit significands of 10^-348, 10^-340, ..., 10^340.
 #[rustfmt::skip]
 const POWERS_OF_TEN: [u64; 87] = [
@@ -35,11 +39,17 @@ const POWER_STEP: i32 = 8;
 /// Integral values up to this magnitude are printed as integers.
 const MAX_INTEGRAL_MAGNITUDE: f64 = (1u64 << 62) as f64;
 
+/// A double's text has at most 25 bytes, and its parts are copied with a fixed length.
+pub(crate) const DOUBLE_BUFFER_BYTES: usize = 64;
+
 /// A stack buffer for formatting one double.
-#[derive(Default)]
-pub struct DoubleBuffer {
-    integer: itoa::Buffer,
-    text: [u8; 32],
+pub struct DoubleBuffer([u8; DOUBLE_BUFFER_BYTES]);
+
+impl Default for DoubleBuffer {
+    #[inline]
+    fn default() -> Self {
+        Self([0; DOUBLE_BUFFER_BYTES])
+    }
 }
 
 impl DoubleBuffer {
@@ -51,56 +61,144 @@ impl DoubleBuffer {
     /// Formats `value` as Redis formats a sorted-set score.
     #[inline]
     pub fn format(&mut self, value: f64) -> &str {
-        if value == 0.0 && value.is_sign_negative() {
-            "-0"
-        } else if value.abs() <= MAX_INTEGRAL_MAGNITUDE && (value as i64) as f64 == value {
-            self.integer.format(value as i64)
-        } else if value.is_finite() {
-            self.format_finite(value)
-        } else if value.is_nan() {
-            "nan"
-        } else if value > 0.0 {
-            "inf"
+        let mut parts = DoubleParts::EMPTY;
+        parts.convert(value);
+        parts.write_text(&mut self.0);
+        str::from_utf8(&self.0[..parts.get_length()]).expect("the text is ASCII")
+    }
+}
+
+/// A double's text before it is assembled. The addresses that [`Self::convert`] writes do not depend
+/// on the value, so a processor can overlap the conversions of several doubles.
+#[derive(Clone, Copy)]
+pub(crate) struct DoubleParts {
+    /// The first [`DIGIT_COUNT`] are the digits, with leading zeros. The rest is padding.
+    digits: [u8; 2 * DIGIT_COUNT],
+    /// An exponent or trailing zeros.
+    suffix: [u8; 8],
+    sign_length: u8,
+    integer_start: u8,
+    fraction_start: u8,
+    suffix_start: u8,
+    length: u8,
+}
+
+impl DoubleParts {
+    pub const EMPTY: Self = Self {
+        digits: [0; 2 * DIGIT_COUNT],
+        suffix: [0; 8],
+        sign_length: 0,
+        integer_start: 0,
+        fraction_start: 0,
+        suffix_start: 0,
+        length: 0,
+    };
+
+    #[inline(always)]
+    pub fn convert(&mut self, value: f64) {
+        let magnitude = value.abs();
+        let integer = magnitude as i64;
+        if magnitude <= MAX_INTEGRAL_MAGNITUDE && integer as f64 == magnitude {
+            self.sign_length = value.is_sign_negative().into();
+            self.set_digits(integer as u64, count_digits(integer as u64), 0);
         } else {
-            "-inf"
+            self.convert_with_cache(value);
         }
     }
 
-    fn format_finite(&mut self, value: f64) -> &str {
-        const ZEROS: &str = "00000000";
-        let (significand, exponent) = convert_to_decimal(value.abs());
-        let digits = self.integer.format(significand);
-        let integer_digit_count = digits.len() as i32 + exponent;
-        let scientific_exponent = integer_digit_count - 1;
-        let mut exponent_buffer = itoa::Buffer::new();
-        let parts: &[&str] = if (0..8).contains(&exponent) {
-            &[digits, &ZEROS[..exponent as usize]]
-        } else if exponent >= 0 || (exponent <= -7 && scientific_exponent.abs() >= 4) {
-            &[
-                &digits[..1],
-                if digits.len() > 1 { "." } else { "" },
-                &digits[1..],
-                if scientific_exponent < 0 { "e" } else { "e+" },
-                exponent_buffer.format(scientific_exponent),
-            ]
-        } else if integer_digit_count > 0 {
-            let (integer, fraction) = digits.split_at(integer_digit_count as usize);
-            &[integer, ".", fraction]
-        } else {
-            &["0.", &ZEROS[..-integer_digit_count as usize], digits]
-        };
-        self.text[0] = b'-';
-        let mut length = usize::from(value < 0.0);
-        for part in parts {
-            self.text[length..][..part.len()].copy_from_slice(part.as_bytes());
-            length += part.len();
+    /// Grisu2 is a chain of about 100 dependent cycles, and a leaderboard's top scores are read again
+    /// and again.
+    fn convert_with_cache(&mut self, value: f64) {
+        const INDEX_BITS: u32 = 10;
+        thread_local! {
+            /// No value has the bits 0, since that is an integer.
+            static CACHE: RefCell<Box<[(u64, DoubleParts)]>> =
+                RefCell::new(vec![(0, DoubleParts::EMPTY); 1 << INDEX_BITS].into());
         }
-        str::from_utf8(&self.text[..length]).expect("all parts are ASCII")
+        let bits = value.to_bits();
+        let index = (bits ^ bits >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - INDEX_BITS);
+        CACHE.with_borrow_mut(|cache| match &mut cache[index as usize] {
+            (cached_bits, parts) if *cached_bits == bits => *self = *parts,
+            entry => {
+                self.convert_non_integer(value);
+                *entry = (bits, *self);
+            }
+        });
+    }
+
+    #[inline(never)]
+    fn convert_non_integer(&mut self, value: f64) {
+        let magnitude = value.abs();
+        self.sign_length = (value < 0.0).into();
+        if !magnitude.is_finite() {
+            self.set_digits(0, 0, 0);
+            return self
+                .set_suffix(if magnitude.is_nan() { *b"nan     " } else { *b"inf     " }, 3);
+        }
+        let (significand, exponent) = convert_to_decimal(magnitude);
+        let digit_count = count_digits(significand);
+        let scientific_exponent = digit_count as i32 + exponent - 1;
+        if (0..8).contains(&exponent) {
+            self.set_digits(significand, digit_count, 0);
+            self.set_suffix([b'0'; 8], exponent as usize);
+        } else if exponent < 0 && (exponent > -7 || scientific_exponent.abs() < 4) {
+            self.set_digits(
+                significand,
+                scientific_exponent.max(0) as usize + 1,
+                -exponent as usize,
+            );
+        } else {
+            self.set_digits(significand, 1, digit_count - 1);
+            let power = scientific_exponent.unsigned_abs().into();
+            let prefix = u16::from_le_bytes(if scientific_exponent < 0 { *b"e-" } else { *b"e+" });
+            let digits = encode_group(power) >> (8 * (8 - count_digits(power)));
+            self.set_suffix(
+                (digits << 16 | u64::from(prefix)).to_le_bytes(),
+                2 + count_digits(power),
+            );
+        }
+    }
+
+    #[inline(always)]
+    fn set_digits(&mut self, digits: u64, integer_count: usize, fraction_count: usize) {
+        self.digits[..DIGIT_COUNT].copy_from_slice(encode_digits(digits).as_flattened());
+        self.fraction_start = (DIGIT_COUNT - fraction_count) as u8;
+        self.integer_start = self.fraction_start - integer_count as u8;
+        let length = integer_count + usize::from(fraction_count > 0) + fraction_count;
+        self.length = self.sign_length + length as u8;
+        self.suffix_start = self.length;
+    }
+
+    #[inline(always)]
+    fn set_suffix(&mut self, suffix: [u8; 8], length: usize) {
+        self.suffix = suffix;
+        self.length += length as u8;
+    }
+
+    #[inline(always)]
+    pub fn get_length(&self) -> usize {
+        usize::from(self.length % 32)
+    }
+
+    /// Also overwrites bytes after the text. The remainders and minimums replace bounds checks.
+    #[inline(always)]
+    pub fn write_text(&self, output: &mut [u8; DOUBLE_BUFFER_BYTES]) {
+        let sign_length = usize::from(self.sign_length % 2);
+        let get_digits = |start: u8| &self.digits[DIGIT_COUNT.min(start.into())..][..DIGIT_COUNT];
+        output[0] = b'-';
+        output[sign_length..][..DIGIT_COUNT].copy_from_slice(get_digits(self.integer_start));
+        if usize::from(self.fraction_start) < DIGIT_COUNT {
+            let point = sign_length + usize::from((self.fraction_start - self.integer_start) % 32);
+            output[point] = b'.';
+            output[point + 1..][..DIGIT_COUNT].copy_from_slice(get_digits(self.fraction_start));
+        }
+        output[usize::from(self.suffix_start % 32)..][..8].copy_from_slice(&self.suffix);
     }
 }
 
 /// Returns `(significand, exponent)` such that `significand * 10^exponent` parses to `value`,
 /// which must be positive and finite.
+#[inline(always)]
 fn convert_to_decimal(value: f64) -> (u64, i32) {
     const HIDDEN_BIT: u64 = 1 << 52;
     let bits = value.to_bits();
@@ -133,6 +231,23 @@ fn convert_to_decimal(value: f64) -> (u64, i32) {
             (significand, unit, exponent) = (significand / 10, unit * 10, exponent + 1);
         }
     } else {
+        // While the interval is narrower than a unit, it holds at most one candidate. So those digits
+        // are generated at once, and the ones that were not needed are zeros. 77 / 256 < log10(2).
+        let count = (fraction_bits - 1 - interval.ilog2() as i32).max(0) * 77 / 256;
+        let scale = POWERS_OF_TEN_U64[count as usize];
+        let product = u128::from(remainder) * u128::from(scale);
+        significand = significand * scale + (product >> fraction_bits) as u64;
+        remainder = product as u64 & (unit - 1);
+        (interval, distance, exponent) = (interval * scale, distance * scale, exponent - count);
+        if remainder < interval {
+            for zero_count in [8, 4, 2, 1] {
+                let divisor = POWERS_OF_TEN_U64[zero_count];
+                if significand.is_multiple_of(divisor) {
+                    (significand, exponent) = (significand / divisor, exponent + zero_count as i32);
+                }
+            }
+            return (significand, exponent);
+        }
         while remainder >= interval {
             significand = significand * 10 + ((remainder * 10) >> fraction_bits);
             remainder = (remainder * 10) & (unit - 1);
@@ -151,7 +266,8 @@ fn convert_to_decimal(value: f64) -> (u64, i32) {
 /// Selects a power of ten that scales a 64-bit significand with `binary_exponent` to a fixed-point
 /// number. Returns the power's significand and exponent, and the fraction width of 32 to 60 bits.
 fn select_power_of_ten(binary_exponent: i32) -> (u64, i32, i32) {
-    let estimate = (f64::from(-(binary_exponent + 87)) * std::f64::consts::LOG10_2) as i32;
+    // 78913 / 2^18 approximates log10(2).
+    let estimate = -(binary_exponent + 87) * 78_913 / (1 << 18);
     let mut index = (estimate - FIRST_POWER) / POWER_STEP;
     loop {
         let decimal_exponent = FIRST_POWER + index * POWER_STEP;

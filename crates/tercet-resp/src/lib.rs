@@ -5,6 +5,7 @@
 
 #![forbid(unsafe_code)]
 
+mod digits;
 mod double;
 mod inline;
 mod integer;

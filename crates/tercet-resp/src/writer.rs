@@ -1,6 +1,12 @@
 //! Reply encoding.
 
 use crate::DoubleBuffer;
+use crate::double::{DOUBLE_BUFFER_BYTES, DoubleParts};
+
+/// How many scores are converted before their text is written.
+const SCORE_BATCH_LENGTH: usize = 16;
+/// The headers and line ends of a member below 100 bytes, and its score.
+const SCORED_MEMBER_OVERHEAD: usize = 43;
 
 /// The protocol version of a connection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -155,6 +161,68 @@ impl<'a> ReplyWriter<'a> {
         self.write_double_text(DoubleBuffer::new().format(value));
     }
 
+    /// Writes each member as a bulk string and its score as a double, in an array of two if `is_pair`.
+    /// It is most of the work of a leaderboard's range: see `journal/hot-slot.md`.
+    pub fn write_scored_members(&mut self, entries: &[(&[u8], f64)], is_pair: bool) {
+        let mut scores = [DoubleParts::EMPTY; SCORE_BATCH_LENGTH];
+        for entries in entries.chunks(SCORE_BATCH_LENGTH) {
+            let (mut max_end, mut max_member_length) = (self.buffer.len(), 0);
+            for (parts, (member, score)) in scores.iter_mut().zip(entries) {
+                parts.convert(*score);
+                max_end += member.len() + SCORED_MEMBER_OVERHEAD;
+                max_member_length = max_member_length.max(member.len());
+            }
+            if max_member_length < SHORT_BULK_HEADERS.len() && max_end <= self.max_length {
+                self.write_short_members(entries, &scores, is_pair, max_end);
+                continue;
+            }
+            for (member, score) in entries {
+                if is_pair {
+                    self.write_array_header(2);
+                }
+                self.write_bulk(member);
+                self.write_double(*score);
+            }
+        }
+    }
+
+    /// Each store has a fixed length, and the next one overwrites its excess.
+    #[inline(always)]
+    fn write_short_members(
+        &mut self,
+        entries: &[(&[u8], f64)],
+        scores: &[DoubleParts],
+        is_pair: bool,
+        max_end: usize,
+    ) {
+        const MAX_WRITTEN_BYTES: usize = 128 + DOUBLE_BUFFER_BYTES;
+        let (mut end, is_resp3) = (self.buffer.len(), self.is_resp3());
+        self.buffer.resize(max_end + MAX_WRITTEN_BYTES, 0);
+        let buffer = &mut self.buffer[..];
+        for (&(member, _), score) in entries.iter().zip(scores) {
+            let output: &mut [u8; MAX_WRITTEN_BYTES] =
+                buffer[end..].first_chunk_mut().expect("max_end covers all entries");
+            let write_header = |output: &mut [u8], length: usize| {
+                output[..8].copy_from_slice(&SHORT_BULK_HEADERS[length]);
+                4 + usize::from(length >= 10)
+            };
+            output[..4].copy_from_slice(b"*2\r\n");
+            let mut offset = if is_pair { 4 } else { 0 };
+            offset += write_header(&mut output[offset..], member.len());
+            copy_short_bytes(&mut output[offset..][..member.len()], member);
+            offset += member.len();
+            output[offset..][..4].copy_from_slice(b"\r\n, ");
+            offset += 2;
+            offset +=
+                if is_resp3 { 1 } else { write_header(&mut output[offset..], score.get_length()) };
+            score.write_text(output[offset..].first_chunk_mut().expect("the member is short"));
+            offset += score.get_length();
+            output[offset..][..2].copy_from_slice(b"\r\n");
+            end += offset + 2;
+        }
+        self.buffer.truncate(end);
+    }
+
     /// Writes a double that is already formatted.
     #[inline]
     pub fn write_double_text(&mut self, text: &str) {
@@ -253,8 +321,37 @@ impl<'a> ReplyWriter<'a> {
     }
 }
 
+/// By length, with padding.
+const SHORT_BULK_HEADERS: [[u8; 8]; 100] = {
+    let (mut headers, mut length) = ([[0; 8]; 100], 0);
+    while length < 100 {
+        let (tens, ones) = (b'0' + length / 10, b'0' + length % 10);
+        headers[length as usize] = match length {
+            0..10 => [b'$', ones, b'\r', b'\n', 0, 0, 0, 0],
+            _ => [b'$', tens, ones, b'\r', b'\n', 0, 0, 0],
+        };
+        length += 1;
+    }
+    headers
+};
+
+/// Copies the usual lengths in two overlapping parts, which avoids a call.
+#[inline(always)]
+fn copy_short_bytes(target: &mut [u8], source: &[u8]) {
+    let mut copy_ends = |part_length: usize| {
+        let start = source.len() - part_length;
+        target[..part_length].copy_from_slice(&source[..part_length]);
+        target[start..][..part_length].copy_from_slice(&source[start..][..part_length]);
+    };
+    match source.len() {
+        8..=16 => copy_ends(8),
+        17..=32 => copy_ends(16),
+        _ => target.copy_from_slice(source),
+    }
+}
+
 fn count_digits(value: usize) -> usize {
-    value.checked_ilog10().map_or(1, |exponent| exponent as usize + 1)
+    crate::digits::count_digits(value as u64)
 }
 
 #[cfg(test)]
@@ -270,12 +367,13 @@ mod tests {
                 reply.write_array_header(length);
                 reply.write_bulk(vec![b'x'; length]);
                 reply.write_double(length as f64 / 8.0);
+                reply.write_scored_members(&[(&vec![b'x'; length], length as f64 / 7.0)], true);
             }
             (reply.get_offset(), reply.get_discarded_length())
         };
         for protocol in [Protocol::Resp2, Protocol::Resp3] {
             let (expected_length, _) = write_reply(protocol, usize::MAX);
-            for max_bytes in (0..14_000).step_by(7) {
+            for max_bytes in (0..28_000).step_by(7) {
                 let (length, discarded_length) = write_reply(protocol, max_bytes);
                 assert_eq!(length + discarded_length, expected_length);
                 assert!(length <= max_bytes + 32, "{length} bytes exceed {max_bytes}");

@@ -42,6 +42,8 @@ const MAX_UNDONE_BYTES: usize = 64 << 10;
 pub(crate) const UNRESERVED_BYTES: usize = 2 << 20;
 /// The memory of a message without its contents, or of a typical keyspace event.
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
+/// A read of this cost ends while a writer still spins for its slot.
+const MAX_SHARED_COST: usize = 32 << 10;
 const KEY_TOTALS: [Total; 3] = [Total::KeyspaceHits, Total::KeyspaceMisses, Total::ExpiredKeys];
 
 pub(crate) fn make_unserved_error(slot: Slot) -> CommandError {
@@ -219,6 +221,28 @@ impl Execution {
             Some(_) => STANDBY_CLOCK_MS,
         };
         self.locked_slot = Some(locked_slot);
+    }
+
+    /// Attaches a shared slot for one read, unless that would change the table or take long.
+    /// Returns its cost.
+    pub fn try_attach_shared_slot(
+        &mut self,
+        locked_slot: LockedSlot,
+        spec: &CommandSpec,
+        arguments: &[&[u8]],
+    ) -> Option<usize> {
+        self.attach_slot(locked_slot, self.now);
+        let locked = self.locked_slot.as_ref().expect("a slot is attached");
+        let cost = (spec.can_read_shared(&locked.table, self.now_ms, arguments))
+            .then(|| self.estimate_cost(spec, arguments))
+            .filter(|&cost| cost <= MAX_SHARED_COST);
+        if cost.is_some() {
+            self.worker.statistics.add(Total::SharedReads, 1);
+        } else {
+            self.worker.node.slots.stop_sharing(locked.slot);
+            self.locked_slot = None;
+        }
+        cost
     }
 
     #[inline]
@@ -413,15 +437,20 @@ impl Execution {
         &mut self,
         action: impl FnOnce(&mut Transaction, Option<&mut EventSink>, Option<&mut Observers>) -> R,
     ) -> R {
-        let owned = &mut **self.locked_slot.as_mut().expect("a slot is attached");
-        let mut transaction = owned.table.begin(self.now_ms, &mut self.effects);
+        let locked = self.locked_slot.as_mut().expect("a slot is attached");
+        let (mut transaction, observers) = if locked.is_shared() {
+            (locked.table.begin_shared(self.now_ms, &mut self.effects), None)
+        } else {
+            let owned = &mut **locked;
+            (owned.table.begin(self.now_ms, &mut self.effects), owned.observers.as_deref_mut())
+        };
         transaction.limit_effects(Record::MAX_PAYLOAD_LENGTH);
         // Only commands count as uses of a key.
         transaction.record_accesses(false);
         if self.events.is_some() {
             transaction.enable_events();
         }
-        let result = action(&mut transaction, self.events.as_mut(), owned.observers.as_deref_mut());
+        let result = action(&mut transaction, self.events.as_mut(), observers);
         self.key_counts[2] += transaction.expired_key_count();
         if let Some(sink) = &mut self.events {
             sink.collect_events(&mut transaction);

@@ -13,7 +13,7 @@ use super::dispatch::{Batch, Dispatch};
 use super::replies::ReplyQueue;
 use super::{Session, SessionState};
 use crate::clients::Origin;
-use crate::execution::prefetch_requests;
+use crate::execution::{Execution, prefetch_requests};
 use crate::long_names::is_long_name;
 use crate::pubsub::PublishScope;
 use crate::slots::Access;
@@ -65,6 +65,43 @@ impl Batch {
         true
     }
 
+    /// Locks `slot` for the command, and returns its cost. Returns `None` if it must wait.
+    #[inline(always)]
+    fn attach_slot(
+        &mut self,
+        state: &mut SessionState,
+        execution: &mut Execution,
+        spec: &CommandSpec,
+        slot: Slot,
+        arguments: &[&[u8]],
+    ) -> Option<usize> {
+        let (node, access, waker) = (state.node, Access::from_command(spec), &state.client.waker);
+        let admission = match self.retained_slot.take().filter(|locked| locked.slot == slot) {
+            Some(locked) => locked.readmit(access, self.arrival, waker),
+            None => {
+                if access == Access::Read
+                    && state.tracking.is_none()
+                    && let Some(locked) = node.slots.try_admit_shared(slot, self.arrival, waker)
+                    && let Some(cost) = execution.try_attach_shared_slot(locked, spec, arguments)
+                {
+                    return Some(cost);
+                }
+                node.slots.try_admit(slot, access, self.arrival, waker)
+            }
+        };
+        let mut locked = admission.ok()?;
+        if access != Access::Read {
+            let arrival = self.arrival.monotonic;
+            if state.is_in_retry_window(slot, arrival) {
+                return None;
+            }
+            let has_conflict = || may_overwrite(node, spec, arguments, arrival);
+            state.admit_write(&mut locked, arrival, has_conflict).ok()?;
+        }
+        execution.attach_slot(locked, self.now);
+        Some(execution.estimate_cost(spec, arguments))
+    }
+
     /// The hot path. Returns `None`, with no reply written, if the command must become an operation.
     #[inline]
     pub(super) fn try_execute(
@@ -82,28 +119,15 @@ impl Batch {
         {
             return None;
         }
-        let admission = match self.retained_slot.take().filter(|locked| locked.slot == slot) {
-            Some(locked) => locked.readmit(access, self.arrival, &state.client.waker),
-            None => node.slots.try_admit(slot, access, self.arrival, &state.client.waker),
-        };
-        let mut locked = admission.ok()?;
-        if access != Access::Read {
-            let arrival = self.arrival.monotonic;
-            if state.is_in_retry_window(slot, arrival) {
-                return None;
-            }
-            let has_conflict = || may_overwrite(node, spec, arguments, arrival);
-            state.admit_write(&mut locked, arrival, has_conflict).ok()?;
-        }
         let mut execution = state.create_execution(self.now, state.may_read_committed(spec));
-        execution.attach_slot(locked, self.now);
+        let cost = self.attach_slot(state, &mut execution, spec, slot, arguments)?;
         let offset = replies.get_offset();
         let mut reply = replies.get_writer(state.protocol);
         if spec.is_pure_read() {
             execution.max_reply_bytes = self.max_cost;
         }
-        let outcome = (execution.estimate_cost(spec, arguments) <= self.max_cost)
-            .then(|| execution.execute_command(spec, arguments, &mut reply));
+        let outcome =
+            (cost <= self.max_cost).then(|| execution.execute_command(spec, arguments, &mut reply));
         if !matches!(outcome, Some(Outcome::Succeeded | Outcome::Failed)) {
             let is_missing = matches!(outcome, Some(Outcome::NotResident)) && !self.has_fetched;
             let fetch = is_missing.then(|| execution.start_fetches(spec, arguments)).flatten();
@@ -116,8 +140,8 @@ impl Batch {
         let duration = self.end_command();
         let encoded = &reply.buffer[offset..];
         state.record_call(Some(slot), (spec, arguments), encoded, duration, Origin::Client);
-        let result;
-        (result, self.retained_slot) = execution.finish_retaining_lock();
+        let (result, locked) = execution.finish_retaining_lock();
+        self.retained_slot = locked.filter(|locked| !locked.is_shared());
         state.finish_tracked_reads();
         let dependency = result.unwrap_or_else(|error| {
             reply.buffer.truncate(offset);

@@ -319,11 +319,8 @@ impl SessionState {
         }
         let request_bytes = arguments.iter().map(|bytes| bytes.len() as u64).sum();
         if let (Origin::Client, Some(slot)) = (origin, locked_slot) {
-            let statistics = self.node.slots.get_statistics(slot);
-            statistics.operation_count.add(1);
-            statistics.duration_ns.add(duration.as_nanos() as u64);
-            statistics.input_bytes.add(request_bytes);
-            statistics.output_bytes.add(reply.len() as u64);
+            let figures = [duration.as_nanos() as u64, request_bytes, reply.len() as u64];
+            self.node.slots.record_operation(slot, figures);
         }
         if let Handler::Data(_) = spec.handler {
             self.worker.sample_keys(spec, arguments);

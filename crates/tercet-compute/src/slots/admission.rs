@@ -85,6 +85,12 @@ impl DerefMut for LockedSlot {
 }
 
 impl LockedSlot {
+    /// A shared slot cannot be changed or held across a suspension.
+    #[inline]
+    pub fn is_shared(&self) -> bool {
+        self.state.is_shared()
+    }
+
     /// Call before yielding the thread with the lock held. Spinning would only delay the holder.
     pub fn prepare_suspension(&self) {
         self.state.disable_spinning();
@@ -114,8 +120,13 @@ impl LockedSlot {
     #[inline]
     fn check_status(mut self, access: Access, waker: &Waker) -> Result<Self, AdmissionError> {
         // A write may have been acknowledged, so committed reads must see it from now on.
-        let OwnedSlot { table, log, .. } = &mut *self;
-        table.advance_commit(log.commit_lsn());
+        let commit_lsn = self.log.commit_lsn();
+        if self.table.must_advance_commit(commit_lsn) {
+            if self.is_shared() {
+                return Err(AdmissionError::Locked);
+            }
+            self.table.advance_commit(commit_lsn);
+        }
         match self.log.status() {
             SlotStatus::Recovering | SlotStatus::Fenced => {
                 Err(AdmissionError::NotServed { since: None })
@@ -162,6 +173,28 @@ impl Slots {
         self.try_admit_without_lease(slot, access, waker)?.check_lease(arrival, waker)
     }
 
+    /// [`Self::try_admit`] for a read that shares the lock with others, if they contend for it. After
+    /// `None`, the caller uses that method.
+    #[inline]
+    pub(crate) fn try_admit_shared(
+        &'static self,
+        slot: Slot,
+        arrival: ClockReading,
+        waker: &Waker,
+    ) -> Option<LockedSlot> {
+        let cell =
+            Some(self.get_cell(slot)).filter(|cell| cell.has_contended_reads.load(Relaxed))?;
+        let state = cell.state.try_lock_shared_with_spin()?;
+        let locked = LockedSlot { state, slot, unconfirmed_arrival: None };
+        let locked = cell.is_served.load(Relaxed).then_some(locked)?;
+        locked.readmit(Access::Read, arrival, waker).ok()
+    }
+
+    /// Call when a read has failed to share the lock because of its keys. Most slots' reads would.
+    pub(crate) fn stop_sharing(&self, slot: Slot) {
+        self.get_cell(slot).has_contended_reads.store(false, Relaxed);
+    }
+
     /// Locks `slot` for work that sends no reply.
     #[inline]
     pub(crate) fn try_admit_without_lease(
@@ -171,7 +204,14 @@ impl Slots {
         waker: &Waker,
     ) -> Result<LockedSlot, AdmissionError> {
         let cell = self.get_cell(slot);
-        let Poll::Ready(state) = cell.state.poll_lock(waker) else {
+        let poll_contended = || {
+            if access == Access::Read {
+                cell.has_contended_reads.store(true, Relaxed);
+            }
+            cell.state.poll_lock(waker)
+        };
+        let Poll::Ready(state) = cell.state.try_lock().map_or_else(poll_contended, Poll::Ready)
+        else {
             return Err(match self.is_removal_overdue(slot) {
                 true => AdmissionError::NotServed { since: None },
                 false => AdmissionError::Locked,

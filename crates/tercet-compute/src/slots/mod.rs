@@ -34,7 +34,7 @@ use crate::deallocator::Deallocator;
 use crate::key_statistics::KeyStatistics;
 use crate::pubsub::Subscriptions;
 use crate::replication::{SlotLog, read_time};
-use crate::statistics::{SlotStatistics, TableTotals};
+use crate::statistics::{Counter, SlotStatistics, TableTotals};
 use crate::tracking::{Tracking, TrackingLimits};
 
 const NO_EXPIRY: u64 = u64::MAX;
@@ -86,6 +86,8 @@ struct SlotCell {
     has_undo_records: AtomicBool,
     /// A client's command has found the slot locked since this was last cleared.
     has_waiting_command: AtomicBool,
+    /// A read has found the slot locked, so reads try to share it until one cannot.
+    has_contended_reads: AtomicBool,
     preemption: AtomicCell<Preemption>,
     /// Written under `state`'s lock.
     statistics: SlotStatistics,
@@ -165,6 +167,21 @@ impl Slots {
 
     pub(crate) fn get_statistics(&self, slot: Slot) -> &SlotStatistics {
         &self.get_cell(slot).statistics
+    }
+
+    /// Call under the slot's lock. `figures` are the nanoseconds, and the bytes in and out.
+    #[inline]
+    pub(crate) fn record_operation(&self, slot: Slot, figures: [u64; 3]) {
+        let SlotCell { statistics, state, .. } = self.get_cell(slot);
+        let is_shared = state.has_readers();
+        let add = |counter: &Counter, increment| match is_shared {
+            true => counter.add_concurrently(increment),
+            false => counter.add(increment),
+        };
+        add(&statistics.operation_count, 1);
+        add(&statistics.duration_ns, figures[0]);
+        add(&statistics.input_bytes, figures[1]);
+        add(&statistics.output_bytes, figures[2]);
     }
 
     /// Frees the undo records that no command has freed, because their slots are idle.

@@ -12,7 +12,7 @@ use tercet_log::Slot;
 use tercet_prefetch::{CACHE_LINE_BYTES, PrefetchQueue, prefetch_bytes};
 use tercet_resp::{RequestParser, hash_slot};
 
-use super::lock::TaskLock;
+use super::lock::{TaskLock, TaskLockGuard};
 use super::{OwnedSlot, SlotCell, SlotState, Slots};
 
 /// With these limits, what one scan prefetches stays in the cache until it is used.
@@ -56,11 +56,11 @@ impl Lookup {
     fn take_step(
         &mut self,
         slots: &Slots,
-        owned: &mut OwnedSlot,
+        state: &mut TaskLockGuard<SlotState>,
         names: &[u8],
         queue: &mut PrefetchQueue,
     ) -> Option<Step> {
-        let OwnedSlot { table, log, .. } = owned;
+        let OwnedSlot { table, log, .. } = state.owned.as_ref()?;
         match self.next_step {
             Step::Bucket => {
                 self.key_hash = table.hasher().hash_key(&names[self.key.clone()]);
@@ -92,7 +92,7 @@ impl Lookup {
                 Some(Step::FreeUndoRecords)
             }
             Step::FreeUndoRecords => {
-                slots.advance_commit(self.slot, owned);
+                slots.advance_commit(self.slot, state.owned.as_mut()?);
                 None
             }
         }
@@ -186,18 +186,24 @@ impl Prefetcher {
             let must_wait = !std::mem::take(&mut has_advanced);
             // A pipeline on a hot slot locks it once per pass. Other threads can use the slot while
             // this one waits for memory.
-            let (mut last_slot, mut guard) = (None, None);
+            let (mut last_lock, mut guard) = (None, None);
             self.lookups.retain_mut(|lookup| {
-                if last_slot.replace(lookup.slot) != Some(lookup.slot) {
+                let is_exclusive = matches!(lookup.next_step, Step::FreeUndoRecords);
+                if last_lock.replace((lookup.slot, is_exclusive))
+                    != Some((lookup.slot, is_exclusive))
+                {
                     guard = None;
                     let lock = &slots.get_cell(lookup.slot).state;
-                    guard = if must_wait { lock.try_lock_with_spin() } else { lock.try_lock() };
+                    guard = match (is_exclusive, must_wait) {
+                        (true, true) => lock.try_lock_with_spin(),
+                        (true, false) => lock.try_lock(),
+                        (false, true) => lock.try_lock_shared_with_spin(),
+                        (false, false) => lock.try_lock_shared(),
+                    };
                 }
                 let Some(state) = &mut guard else { return !must_wait };
                 has_advanced = true;
-                let owned = state.owned.as_mut();
-                let next_step = owned
-                    .and_then(|owned| lookup.take_step(slots, owned, &self.names, &mut self.queue));
+                let next_step = lookup.take_step(slots, state, &self.names, &mut self.queue);
                 next_step.map(|step| lookup.next_step = step).is_some()
             });
         }

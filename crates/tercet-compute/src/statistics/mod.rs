@@ -42,6 +42,12 @@ impl Counter {
     pub fn add(&self, increment: u64) {
         self.set(self.get().wrapping_add(increment));
     }
+
+    /// For the times at which it has several writers.
+    #[inline]
+    pub fn add_concurrently(&self, increment: u64) {
+        self.0.fetch_add(increment, Relaxed);
+    }
 }
 
 fn add_counters<'a>(
@@ -130,6 +136,7 @@ pub(crate) enum Total {
     KeyspaceHits,
     KeyspaceMisses,
     DelayedReads,
+    SharedReads,
     OffloadedSteps,
     ShedPipelines,
     ReplicaReads,
@@ -139,7 +146,7 @@ pub(crate) enum Total {
 impl Total {
     /// Each total with its INFO field, its metric and its help text.
     #[rustfmt::skip]
-    pub const DESCRIPTIONS: [(Self, &str, &str, &str); 16] = [
+    pub const DESCRIPTIONS: [(Self, &str, &str, &str); 17] = [
         (Self::AcceptedConnections, "total_connections_received", "accepted_connections", "Client connections accepted"),
         (Self::RejectedConnections, "rejected_connections", "rejected_connections", "Connections refused at --max-clients"),
         (Self::Reads, "total_reads_processed", "socket_reads", "Reads from client sockets"),
@@ -152,6 +159,7 @@ impl Total {
         (Self::KeyspaceHits, "keyspace_hits", "keyspace_hits", "Lookups by read commands that found a key"),
         (Self::KeyspaceMisses, "keyspace_misses", "keyspace_misses", "Lookups by read commands that found no key"),
         (Self::DelayedReads, "delayed_reads", "delayed_reads", "Replies that waited for another command's commit"),
+        (Self::SharedReads, "shared_reads", "shared_reads", "Reads that let other event loops read their slot at the same time"),
         (Self::OffloadedSteps, "offloaded_steps", "offloaded_steps", "Expensive steps of commands and scripts that left the event loop"),
         (Self::ShedPipelines, "shed_pipelines", "shed_pipelines", "Requests or pipelines that an overloaded event loop has refused or discarded"),
         (Self::ReplicaReads, "replica_reads", "replica_reads", "Commands, transactions and scripts answered from followed slots"),

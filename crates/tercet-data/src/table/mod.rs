@@ -46,11 +46,11 @@ pub(crate) fn has_passed(deadline_ms: Option<u64>, now_ms: u64) -> bool {
 
 /// Removed data that is too large to deallocate on a serving thread (I12).
 #[derive(Default)]
-pub struct Garbage(Vec<Box<dyn Send>>);
+pub struct Garbage(Vec<Box<dyn Send + Sync>>);
 
 impl Garbage {
     #[inline]
-    fn add(&mut self, byte_count: usize, data: impl Send + 'static) {
+    fn add(&mut self, byte_count: usize, data: impl Send + Sync + 'static) {
         if byte_count >= MIN_GARBAGE_BYTES {
             self.0.push(Box::new(data));
         }
@@ -231,9 +231,15 @@ impl SlotTable {
     /// Makes the records up to `commit_lsn` visible to committed reads.
     #[inline]
     pub fn advance_commit(&mut self, commit_lsn: u64) {
-        if self.versions.may_have_committed(commit_lsn) {
+        if self.must_advance_commit(commit_lsn) {
             self.versions.advance_commit(commit_lsn, &mut self.garbage);
         }
+    }
+
+    /// Whether [`Self::advance_commit`] may have anything to do.
+    #[inline]
+    pub fn must_advance_commit(&self, commit_lsn: u64) -> bool {
+        self.versions.may_have_committed(commit_lsn)
     }
 
     #[inline]

@@ -25,7 +25,8 @@ impl Transaction<'_> {
             let root = JsonView::new(version.entry, &[]).get_latest();
             return Ok(read(&mut Draft::from_value(Some(root))));
         };
-        let (entry, versions) = (&mut self.table.entries[position], &self.table.versions);
+        let table = &mut *self.table;
+        let (entry, versions) = (&mut table.entries[position], &table.versions);
         let history = (undo_count > 0).then(|| versions.find(lookup.key_hash, key)).flatten();
         let undo_log = history.map_or(&[][..], |history| history.get_uncommitted());
         let (old_footprint, old_bytes) = (Footprint::measure(entry), entry.memory_bytes());

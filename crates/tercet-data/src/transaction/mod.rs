@@ -4,10 +4,12 @@ mod foreign_effects;
 mod json;
 mod key_writer;
 mod keyspace;
+mod shared;
 mod writers;
 
 pub use writers::{HashWriter, ListWriter, SetWriter, SortedSetWriter};
 
+use self::shared::TableAccess;
 use crate::access_time::AccessTime;
 use crate::effect::EffectEncoder;
 use crate::entry::Entry;
@@ -146,7 +148,7 @@ impl WriteContext<'_> {
 /// has passed, so a read can produce effects too. Only an access to a hash's fields deletes all its
 /// expired ones, and takes time in proportion to their number.
 pub struct Transaction<'a> {
-    table: &'a mut SlotTable,
+    table: TableAccess<'a>,
     effects: &'a mut Vec<u8>,
     max_effects_len: usize,
     events: Events,
@@ -179,6 +181,11 @@ macro_rules! define_typed_getters {
 impl<'a> Transaction<'a> {
     #[inline]
     pub(crate) fn new(table: &'a mut SlotTable, now_ms: u64, effects: &'a mut Vec<u8>) -> Self {
+        Self::with_access(TableAccess::Exclusive(table), now_ms, effects)
+    }
+
+    #[inline]
+    fn with_access(table: TableAccess<'a>, now_ms: u64, effects: &'a mut Vec<u8>) -> Self {
         Self {
             table,
             effects,
@@ -203,12 +210,12 @@ impl<'a> Transaction<'a> {
 
     #[inline]
     pub fn table(&self) -> &SlotTable {
-        self.table
+        &self.table
     }
 
     /// For installing a key that a script fetches while it holds the slot.
     pub fn table_mut(&mut self) -> &mut SlotTable {
-        self.table
+        &mut self.table
     }
 
     /// The effects buffer, including what it held before this transaction.
@@ -275,7 +282,7 @@ impl<'a> Transaction<'a> {
     #[inline]
     fn borrow_context(&mut self) -> WriteContext<'_> {
         WriteContext {
-            table: self.table,
+            table: &mut self.table,
             effects: self.effects,
             max_effects_len: self.max_effects_len,
             events: &mut self.events,
@@ -302,8 +309,8 @@ impl<'a> Transaction<'a> {
     fn find_live_key<'k>(&mut self, key: &'k [u8]) -> Lookup<'k> {
         let lookup = self.find_key(key);
         let Some(position) = lookup.position else { return lookup };
-        if self.records_accesses {
-            self.table.entries[position].record_access(self.now_ms);
+        if let (true, TableAccess::Exclusive(table)) = (self.records_accesses, &mut self.table) {
+            table.entries[position].record_access(self.now_ms);
         }
         let entry = &self.table.entries[position];
         if has_passed(entry.deadline_ms(), self.now_ms) {

@@ -122,7 +122,16 @@ fn busy_leaderboard_and_queue_match_a_replica_at_the_commit_lsn() {
             let scores = transaction.get_sorted_set(b"scores").unwrap().map(|set| {
                 let elements =
                     set.range(start..start + 10).map(|(member, score)| (member.to_vec(), score));
-                (set.len(), set.get_rank(&member), elements.rev().collect::<Vec<_>>())
+                // Longer than a window, and compared with the replica's plain iterator.
+                let ranks = start.min(set.len())..set.len().min(start + lsn as usize % 600);
+                let mut visited = Vec::new();
+                set.visit_range(ranks.clone(), end, |batch| visited.extend_from_slice(batch));
+                if end == tercet_data::End::Back {
+                    visited.reverse();
+                }
+                assert!(visited.iter().copied().eq(set.range(ranks)), "lsn {lsn}");
+                let scores = Vec::from_iter(visited.iter().map(|element| element.1));
+                (set.len(), set.get_rank(&member), elements.rev().collect::<Vec<_>>(), scores)
             });
             let queue = transaction.get_list(b"queue").unwrap().map(|list| {
                 let ends = list.iter().take(10).chain(list.iter().rev().take(10));

@@ -61,7 +61,10 @@ impl InProcessServer {
             }
         }
         for is_repeated in [false, true] {
-            let mut transaction = self.table.begin(now_ms, &mut effects);
+            let mut transaction = match spec.can_read_shared(&self.table, now_ms, &arguments) {
+                true => self.table.begin_shared(now_ms, &mut effects),
+                false => self.table.begin(now_ms, &mut effects),
+            };
             transaction.allow_partial_keys(true);
             let mut context =
                 Context::new(&mut transaction, ReplyWriter::new(reply.buffer, reply.protocol));

@@ -77,3 +77,48 @@ fn formatted_doubles_parse_to_the_same_bits() {
         );
     }
 }
+
+/// Short decimals, quotients and arbitrary bits, of every magnitude.
+fn draw_score(rng: &mut ChaCha8Rng) -> f64 {
+    let integer = (rng.random::<i64>() >> rng.random_range(0..64)) as f64;
+    match rng.random_range(0..4) {
+        0 => integer,
+        1 => format!("{integer}e{}", rng.random_range(-25..12)).parse().unwrap(),
+        2 => integer / f64::from(rng.random_range(0..10_000)),
+        _ => f64::from_bits(rng.random::<u64>() >> (rng.random_range(0..40) / 39 * 20)),
+    }
+}
+
+/// The checksum is that of a Grisu2 that generates one digit at a time, as Redis's does.
+#[test]
+fn digits_of_doubles_are_those_of_grisu2() {
+    let (mut rng, mut checksum) = (ChaCha8Rng::seed_from_u64(4), 0u64);
+    for _ in 0..1_000_000 {
+        for byte in DoubleBuffer::new().format(draw_score(&mut rng)).bytes() {
+            checksum = (checksum ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+        }
+    }
+    assert_eq!(checksum, 0xd3d8_6a52_c67b_df52);
+}
+
+#[test]
+fn scored_members_equal_their_separate_parts() {
+    let mut rng = ChaCha8Rng::seed_from_u64(5);
+    for _ in 0..10_000 {
+        let bytes: [u8; 32] = rng.random();
+        let (bytes, is_pair) = (bytes.repeat(4), rng.random());
+        let protocol = if rng.random() { Protocol::Resp2 } else { Protocol::Resp3 };
+        let entries = Vec::from_iter(
+            (0..rng.random_range(0..40))
+                .map(|_| (&bytes[..rng.random_range(0..102)], draw_score(&mut rng))),
+        );
+        let (mut actual, mut expected) = (Vec::new(), Vec::new());
+        ReplyWriter::new(&mut actual, protocol).write_scored_members(&entries, is_pair);
+        for (member, score) in entries {
+            expected.extend(is_pair.then_some(b"*2\r\n").into_iter().flatten());
+            expected.extend(encode_value(&Value::Bulk(member.to_vec()), protocol));
+            expected.extend(encode_value(&Value::Double(score), protocol));
+        }
+        assert_eq!(actual, expected);
+    }
+}

@@ -1,7 +1,7 @@
 //! Connections keep their state and the order of their replies when they change event loops.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI64};
 
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, wait_until};
 
@@ -114,5 +114,56 @@ fn pipeline_of_offloaded_commands_lets_its_loop_serve_their_slot() {
     // A descheduled client can send its write too late.
     wait_until("five writes in turn execute early", DEFAULT_TIMEOUT, || {
         (0..5).all(&mut write_inside_pipeline)
+    });
+}
+
+#[test]
+fn reads_that_share_a_slot_see_acknowledged_writes_and_expiry() {
+    const THREAD_COUNT: usize = 4;
+    const PIPELINE_LENGTH: usize = 16;
+    let cluster = configure_single_node().threads(THREAD_COUNT).start();
+    let mut writer = Client::connect_to_first(&cluster);
+    let members = String::from_iter((1..=300).map(|index| format!(" -{index} member{index}")));
+    writer.assert_replies(
+        &format!("ZADD {{a}}board 0 top{members}\nJSON.SET {{a}}json $ 1"),
+        "301 | +OK",
+    );
+    let (acknowledged_score, is_stopped) = (AtomicI64::new(0), AtomicBool::new(false));
+    let read_slot = || {
+        let mut client = Client::connect_to_first(&cluster);
+        while !is_stopped.load(Relaxed) {
+            let mut min_score = acknowledged_score.load(SeqCst);
+            client.send(&["ZREVRANGE {a}board 0 99 WITHSCORES"; PIPELINE_LENGTH].join("\n"));
+            client.send("GET {a}expiring\nHGET {a}hash field\nJSON.GET {a}json");
+            for _ in 0..PIPELINE_LENGTH {
+                let reply = client.receive();
+                let elements = reply.as_array().unwrap();
+                let score = elements[1].as_str().unwrap().parse().unwrap();
+                assert!(score >= min_score, "{score} is older than {min_score}");
+                assert_eq!(elements[198..], ["member99".into(), "-99".into()]);
+                min_score = score;
+            }
+            (0..2).for_each(|_| assert_eq!(client.receive().as_error(), None));
+            client.assert_received("'1'");
+        }
+    };
+    run_with_all_loops(&cluster, THREAD_COUNT, || {
+        std::thread::scope(|scope| {
+            let _stop_guard = scopeguard::guard((), |()| is_stopped.store(true, Relaxed));
+            (0..THREAD_COUNT).for_each(|_| _ = scope.spawn(read_slot));
+            let mut score = 0;
+            wait_until("reads have shared the slot during 200 writes", DEFAULT_TIMEOUT, || {
+                for _ in 0..20 {
+                    score += 1;
+                    writer.assert_replies("ZINCRBY {a}board 1 top", &format!("'{score}'"));
+                    acknowledged_score.store(score, SeqCst);
+                    writer.assert_replies(
+                        "SET {a}expiring 1 PX 1\nHSETEX {a}hash PX 1 FIELDS 1 field 1",
+                        "+OK | 1",
+                    );
+                }
+                score >= 200 && read_metric(&cluster, "shared_reads_total") > 2000
+            });
+        });
     });
 }

@@ -4,12 +4,14 @@ pub(crate) mod algebra;
 pub(crate) mod moves;
 pub(crate) mod range;
 
+use std::ops::Range;
+
 use smallvec::SmallVec;
-use tercet_data::{End, ValueType};
+use tercet_data::{End, SortedSetView, ValueType};
 use tercet_resp::ReplyWriter;
 
 use super::expiry::UpdateConditions;
-use super::pop::{self, iterate_from, take_from_end};
+use super::pop::{self, take_from_end};
 use super::sampling::SampleRequest;
 use super::{finish_counted_change, store_collection};
 use crate::arguments::{Keyword, Options, parse_double, parse_pop_count};
@@ -41,21 +43,42 @@ impl Layout {
         self,
         reply: &mut ReplyWriter,
         count: usize,
-        entries: impl Iterator<Item = (&'a [u8], f64)>,
+        mut entries: impl Iterator<Item = (&'a [u8], f64)>,
     ) {
+        const BATCH_LENGTH: usize = 256;
+        self.write_header(reply, count);
+        let mut batch = Vec::with_capacity(count.min(BATCH_LENGTH));
+        for _ in 0..count.div_ceil(BATCH_LENGTH) {
+            batch.clear();
+            batch.extend(entries.by_ref().take(BATCH_LENGTH));
+            self.write_batch(reply, &batch);
+        }
+    }
+
+    fn write_range(
+        self,
+        reply: &mut ReplyWriter,
+        set: SortedSetView,
+        ranks: Range<usize>,
+        end: End,
+    ) {
+        self.write_header(reply, ranks.len());
+        set.visit_range(ranks, end, |batch| self.write_batch(reply, batch));
+    }
+
+    #[inline]
+    fn write_header(self, reply: &mut ReplyWriter, count: usize) {
         match self {
             Self::MembersOnly | Self::Pairs => reply.write_array_header(count),
             Self::Flat => reply.write_array_header(count * 2),
             Self::Unframed => {}
         }
-        for (member, score) in entries {
-            if self == Self::Pairs {
-                reply.write_array_header(2);
-            }
-            reply.write_bulk(member);
-            if self != Self::MembersOnly {
-                reply.write_double(score);
-            }
+    }
+
+    fn write_batch(self, reply: &mut ReplyWriter, entries: &[(&[u8], f64)]) {
+        match self {
+            Self::MembersOnly => entries.iter().for_each(|(member, _)| reply.write_bulk(member)),
+            _ => reply.write_scored_members(entries, self == Self::Pairs),
         }
     }
 }
@@ -263,11 +286,7 @@ fn pop_entries(
 ) -> CommandResult {
     let mut set = context.transaction.write_sorted_set(key)?;
     let ranks = take_from_end(0..set.len(), end, count);
-    layout.write_entries(
-        &mut context.reply,
-        ranks.len(),
-        iterate_from(set.view().range(ranks.clone()), end),
-    );
+    layout.write_range(&mut context.reply, set.view(), ranks.clone(), end);
     if !ranks.is_empty() {
         set.remove_range(ranks);
         drop(set);

@@ -7,7 +7,7 @@ use tercet_data::{End, SortedSetView};
 use super::{Layout, copy_entries, store_entries};
 use crate::arguments::{Options, parse_integer, parse_lenient_double, resolve_index_range};
 use crate::handlers::finish_counted_change;
-use crate::handlers::pop::{apply_limit, iterate_from};
+use crate::handlers::pop::apply_limit;
 use crate::{CommandError, CommandResult, Context, EventClasses};
 
 const MAX_PAGE_LENGTH: usize = 100;
@@ -192,11 +192,7 @@ pub(crate) fn execute_zrange(
     };
     let ranks = query.find_ranks(set);
     let layout = Layout::select(query.includes_scores, &context.reply);
-    layout.write_entries(
-        &mut context.reply,
-        ranks.len(),
-        iterate_from(set.range(ranks), query.origin),
-    );
+    layout.write_range(&mut context.reply, set, ranks, query.origin);
     Ok(())
 }
 

@@ -27,6 +27,12 @@ fn compare_elements(left: Element<'_>, right: Element<'_>) -> Ordering {
     left.1.partial_cmp(&right.1).expect("score is not NaN").then_with(|| left.0.cmp(right.0))
 }
 
+/// Has no branch that depends on the order of unequal scores.
+#[inline]
+fn is_before(left: Element<'_>, right: Element<'_>) -> bool {
+    if left.1 == right.1 { left.0 < right.0 } else { left.1 < right.1 }
+}
+
 /// The first index in `0..count` for which `predicate` is false, or `count`.
 #[inline]
 fn find_partition_point(count: usize, mut predicate: impl FnMut(usize) -> bool) -> usize {

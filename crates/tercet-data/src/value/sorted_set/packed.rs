@@ -86,6 +86,16 @@ impl<'a> PackedSortedSet<'a> {
         indexes.map(move |index| self.get(index))
     }
 
+    #[inline]
+    pub fn append_range(self, indexes: Range<usize>, elements: &mut Vec<Element<'a>>) {
+        let mut start = self.get_member_offset(indexes.start);
+        let columns = self.ends[indexes.clone()].iter().zip(&self.scores[indexes]);
+        elements.extend(columns.map(move |(&end, &score)| {
+            let end = u32::from_le_bytes(end) as usize;
+            (&self.members[std::mem::replace(&mut start, end)..end], f64::from_le_bytes(score))
+        }));
+    }
+
     pub fn iter(self) -> impl Iterator<Item = Element<'a>> + Clone {
         self.range(0..self.len())
     }

@@ -3,6 +3,8 @@
 //! Members are stored once, in the leaves. The member index names a member's leaf, and parent
 //! links lead from there to the root, so neither a score nor a rank lookup compares scores.
 
+use std::ops::Range;
+
 use tercet_prefetch::PrefetchQueue;
 
 use super::arena::Arena;
@@ -232,9 +234,27 @@ impl Tree {
             (index, offset) = branch.route_rank(offset);
             id = branch.ids[index];
         }
-        let leaf = &self.leaves[id];
-        leaf.bytes.prefetch_contents();
-        (leaf.as_set(), rank - offset as usize)
+        (self.leaves[id].as_set(), rank - offset as usize)
+    }
+
+    /// Requests the leaves of `ranks`, so that their cache misses overlap.
+    pub fn prefetch_leaves(&self, mut ranks: Range<usize>) {
+        while self.height > 0 && ranks.start < ranks.end.min(self.len()) {
+            let (mut branch, mut offset) = (&self.branches[self.root_id], ranks.start as u32);
+            let mut index;
+            (index, offset) = branch.route_rank(offset);
+            for _ in 1..self.height {
+                branch = &self.branches[branch.ids[index]];
+                branch.prefetch_children();
+                (index, offset) = branch.route_rank(offset);
+            }
+            ranks.start -= offset as usize;
+            while !ranks.is_empty() && index < branch.len() {
+                self.leaves[branch.ids[index]].bytes.prefetch_contents();
+                ranks.start += branch.element_counts[index] as usize;
+                index += 1;
+            }
+        }
     }
 
     /// `predicate` is also called on separators, which may be elements that were removed.

@@ -2,13 +2,16 @@
 
 use std::ops::Range;
 
-use super::{Element, PackedSortedSet, Tree, compare_elements};
+use smallvec::SmallVec;
+
+use super::{Element, PackedSortedSet, Tree, compare_elements, is_before};
+use crate::End;
 use crate::entry::{Entry, Payload};
 use crate::hash_index::is_in_scanned_range;
 use crate::table::versions::{SmallBytes, Undo};
 use crate::value::{LargeValue, resume_member_scan, select_index};
 
-/// How many elements of an older version an iterator reconstructs at a time.
+/// How many elements of a range are located at a time.
 const WINDOW_LENGTH: usize = 256;
 
 /// One change to a member of a tree. `None` means that the member is absent.
@@ -33,18 +36,74 @@ impl<'a> Encoding<'a> {
         }
     }
 
+    #[inline]
+    fn prefetch_leaves(self, ranks: Range<usize>) {
+        if let Self::Large(tree) = self {
+            tree.prefetch_leaves(ranks);
+        }
+    }
+
+    /// The leaf that contains `rank` in the latest version, from that rank on.
+    #[inline]
+    fn find_run(self, rank: usize) -> (PackedSortedSet<'a>, Range<usize>) {
+        let (leaf, first_rank) = match self {
+            Self::Packed(bytes) => (PackedSortedSet::new(bytes), 0),
+            Self::Large(tree) => tree.find_leaf_by_rank(rank),
+        };
+        (leaf, rank - first_rank..leaf.len())
+    }
+
+    #[inline]
+    fn get_element(self, rank: usize) -> Element<'a> {
+        let (leaf, indexes) = self.find_run(rank);
+        leaf.get(indexes.start)
+    }
+
     /// A function from a rank in the latest version to its element, which caches one leaf.
     #[inline]
     fn create_cursor(self) -> impl FnMut(usize) -> Element<'a> {
         let (mut leaf, mut first_rank) = (PackedSortedSet::default(), 0);
         move |rank| {
             if rank.wrapping_sub(first_rank) >= leaf.len() {
-                (leaf, first_rank) = match self {
-                    Self::Packed(bytes) => (PackedSortedSet::new(bytes), 0),
-                    Self::Large(tree) => tree.find_leaf_by_rank(rank),
-                };
+                self.prefetch_leaves(rank..rank + 1);
+                let indexes;
+                (leaf, indexes) = self.find_run(rank);
+                first_rank = rank - indexes.start;
             }
             leaf.get(rank - first_rank)
+        }
+    }
+}
+
+/// Collects a range of ranks from the ascending elements of a version.
+struct Window<'a, 'b> {
+    elements: &'b mut Vec<Element<'a>>,
+    /// How many of the next elements precede the range.
+    skip_count: usize,
+    missing_count: usize,
+}
+
+impl<'a> Window<'a, '_> {
+    /// Returns those of the next elements' `indexes` that are in the range.
+    #[inline]
+    fn take_indexes(&mut self, indexes: Range<usize>) -> Range<usize> {
+        let skipped_count = self.skip_count.min(indexes.len());
+        let count = self.missing_count.min(indexes.len() - skipped_count);
+        self.skip_count -= skipped_count;
+        self.missing_count -= count;
+        indexes.start + skipped_count..indexes.start + skipped_count + count
+    }
+
+    #[inline]
+    fn push_leaf(&mut self, leaf: PackedSortedSet<'a>, indexes: Range<usize>) {
+        let indexes = self.take_indexes(indexes);
+        leaf.append_range(indexes, self.elements);
+    }
+
+    #[inline]
+    fn push_restored(&mut self, element: Element<'a>) {
+        if !self.take_indexes(0..1).is_empty() {
+            self.elements.push(element);
         }
     }
 }
@@ -97,53 +156,81 @@ impl<'a> SortedSetView<'a> {
         latest_count.saturating_add_signed(changes.sum())
     }
 
-    /// The elements of this version at `ranks`, which must be in bounds and not empty.
-    fn read_window(self, ranks: Range<usize>) -> Vec<Element<'a>> {
+    /// Sets `elements` to those of this version at `ranks`, which must be in bounds and not empty.
+    fn read_window(self, ranks: Range<usize>, elements: &mut Vec<Element<'a>>) {
         // An element's rank differs from its latest rank by at most the number of changes.
         let (margin, latest_length) = (self.undo_log.len(), self.encoding.len());
-        let mut get_latest = self.encoding.create_cursor();
         let mut latest_rank = ranks.start.saturating_sub(margin);
-        let lower_bound = (latest_rank > 0).then(|| get_latest(latest_rank));
-        let upper_bound =
-            (ranks.end + margin < latest_length).then(|| get_latest(ranks.end + margin));
+        self.encoding.prefetch_leaves(latest_rank..ranks.end + margin + 1);
+        let get_bound = |rank| {
+            let is_needed = margin > 0 && (1..latest_length).contains(&rank);
+            is_needed.then(|| self.encoding.get_element(rank))
+        };
+        let (lower_bound, upper_bound) = (get_bound(latest_rank), get_bound(ranks.end + margin));
 
         // Changes below the bounds only shift ranks, and changes above them are irrelevant.
         // A weight of 1 restores an element, and -1 hides it.
-        let (mut skip_count, mut changes) = ((ranks.start - latest_rank) as isize, Vec::new());
+        let mut skip_count = (ranks.start - latest_rank) as isize;
+        let mut changes = SmallVec::<[(Element<'a>, isize); 32]>::new();
         for undo in self.iter_undos() {
             for (score, weight) in [(undo.old_score, 1), (undo.new_score, -1)] {
                 let Some(element) = score.map(|score| (&undo.member[..], score)) else { continue };
-                let precedes = |bound| compare_elements(element, bound).is_lt();
-                if lower_bound.is_some_and(precedes) {
-                    skip_count -= weight;
-                } else if upper_bound.is_none_or(precedes) {
+                let is_below = lower_bound.is_some_and(|bound| is_before(element, bound));
+                skip_count -= weight * isize::from(is_below);
+                if is_below != upper_bound.is_none_or(|bound| is_before(element, bound)) {
                     changes.push((element, weight));
                 }
             }
         }
-        if changes.is_empty() {
-            let start = latest_rank.strict_add_signed(skip_count);
-            return (start..start + ranks.len()).map(get_latest).collect();
-        }
-
         // The oldest change to an element tells whether this version has it.
         changes.sort_by(|left, right| compare_elements(left.0, right.0));
         changes.dedup_by_key(|change| change.0);
-        let mut changes = changes.into_iter().peekable();
-        let mut window = Vec::with_capacity(ranks.len());
-        while window.len() < ranks.len() {
-            let latest = (latest_rank < latest_length).then(|| get_latest(latest_rank));
-            let change = changes.next_if(|change| {
-                latest.is_none_or(|latest| compare_elements(change.0, latest).is_le())
-            });
-            latest_rank += usize::from(change.is_none_or(|change| Some(change.0) == latest));
-            let (element, weight) = change.or(latest.zip(Some(1))).expect("ranks are in bounds");
-            if weight == 1 {
-                window.extend((skip_count <= 0).then_some(element));
-                skip_count -= 1;
+        let mut changes = changes.iter().peekable();
+
+        elements.clear();
+        let skip_count = skip_count.try_into().expect("margin covers the changes");
+        let mut window = Window { elements, skip_count, missing_count: ranks.len() };
+        while window.missing_count > 0 && latest_rank < latest_length {
+            let (leaf, mut indexes) = self.encoding.find_run(latest_rank);
+            latest_rank += indexes.len();
+            let last = leaf.get(leaf.len() - 1);
+            while let Some(&(element, weight)) = changes.next_if(|next| !is_before(last, next.0)) {
+                let index = leaf.partition_point(|other| is_before(other, element));
+                window.push_leaf(leaf, indexes.start..index);
+                indexes.start = index + usize::from(leaf.get(index) == element);
+                if weight == 1 {
+                    window.push_restored(element);
+                }
             }
+            window.push_leaf(leaf, indexes);
         }
-        window
+        changes.filter(|change| change.1 == 1).for_each(|change| window.push_restored(change.0));
+        assert_eq!(window.missing_count, 0, "ranks {ranks:?} are out of bounds");
+    }
+
+    /// Visits the members and scores at `ranks`, which must be in bounds, in batches that start at
+    /// `end`. It is faster than [`Self::range`].
+    #[inline]
+    pub fn visit_range(
+        &self,
+        mut ranks: Range<usize>,
+        end: End,
+        mut visit: impl FnMut(&[Element<'a>]),
+    ) {
+        let mut elements = Vec::with_capacity(ranks.len().min(WINDOW_LENGTH));
+        while !ranks.is_empty() {
+            let count = ranks.len().min(WINDOW_LENGTH);
+            let part;
+            (part, ranks) = match end {
+                End::Front => (ranks.start..ranks.start + count, ranks.start + count..ranks.end),
+                End::Back => (ranks.end - count..ranks.end, ranks.start..ranks.end - count),
+            };
+            self.read_window(part, &mut elements);
+            if end == End::Back {
+                elements.reverse();
+            }
+            visit(&elements);
+        }
     }
 
     #[inline]
@@ -175,8 +262,7 @@ impl<'a> SortedSetView<'a> {
                 return set.find(member).map(|index| (index, set.get_score(index)));
             }
         };
-        let precedes =
-            |score: f64| move |other: Element<'a>| compare_elements(other, (member, score)).is_lt();
+        let precedes = |score: f64| move |other: Element<'a>| is_before(other, (member, score));
         let (latest_rank, score) = match self.find_undo(member) {
             Some(undo) => {
                 undo.old_score.map(|score| (tree.partition_point(precedes(score)), score))?
@@ -218,7 +304,8 @@ impl<'a> SortedSetView<'a> {
             }
             if rank.wrapping_sub(window_start) >= window.len() {
                 window_start = rank - (rank - start) % WINDOW_LENGTH;
-                window = view.read_window(window_start..end.min(window_start + WINDOW_LENGTH));
+                let ranks = window_start..end.min(window_start + WINDOW_LENGTH);
+                view.read_window(ranks, &mut window);
             }
             window[rank - window_start]
         })
