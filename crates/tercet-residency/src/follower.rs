@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use tercet_data::effect::{EffectClass, decode_effects};
 use tercet_data::{LoadedKey, LoadedSegment, Residency, SlotTable};
 use tercet_log::{LogPosition, Lsn, Record, RecordKind};
@@ -102,10 +102,12 @@ struct State {
 pub struct Follower {
     inbox: Mutex<Inbox>,
     /// `None` once the table has diverged or been taken. It is locked before `inbox`.
-    state: Mutex<Option<State>>,
+    state: RwLock<Option<State>>,
     /// A stream has delivered the log up to its end at some time.
     has_reached_log_end: AtomicBool,
     has_fetched_keys: AtomicBool,
+    /// A read has found the table locked, so reads share it until one cannot record its key's use.
+    has_contended_reads: AtomicBool,
     record_memory: Reservation,
     table_memory: Reservation,
 }
@@ -134,8 +136,16 @@ impl Follower {
         };
         let inbox = Inbox { position, records: VecDeque::new(), barriers: Vec::new() };
         let (inbox, state) = (inbox.into(), Some(state).into());
-        let (has_reached_log_end, has_fetched_keys) = Default::default();
-        Self { inbox, state, has_reached_log_end, has_fetched_keys, record_memory, table_memory }
+        let (has_reached_log_end, has_fetched_keys, has_contended_reads) = Default::default();
+        Self {
+            inbox,
+            state,
+            has_reached_log_end,
+            has_fetched_keys,
+            has_contended_reads,
+            record_memory,
+            table_memory,
+        }
     }
 
     /// Takes no lock.
@@ -172,12 +182,12 @@ impl Follower {
     }
 
     pub(crate) fn inspect_table<R>(&self, inspect: impl FnOnce(&SlotTable) -> R) -> Option<R> {
-        Some(inspect(&self.state.lock().as_ref()?.table))
+        Some(inspect(&self.state.read().as_ref()?.table))
     }
 
     /// Keeps `key` from being dropped when it cools.
     pub(crate) fn add_large_key(&self, key: &[u8]) {
-        if let Some(state) = &mut *self.state.lock() {
+        if let Some(state) = &mut *self.state.write() {
             state.large_keys.insert(key.to_vec());
         }
     }
@@ -229,7 +239,8 @@ impl Follower {
 
     /// Like [`Self::apply_records`], but does nothing if that could take long.
     pub(crate) fn try_apply_records(&self) -> Result<(), Diverged> {
-        match self.state.try_lock().filter(|_| self.record_memory.get_bytes() <= MAX_INLINE_BYTES) {
+        match self.state.try_write().filter(|_| self.record_memory.get_bytes() <= MAX_INLINE_BYTES)
+        {
             Some(guard) => self.update_locked_state(guard, |_| Ok(())),
             None => Ok(()),
         }
@@ -237,7 +248,7 @@ impl Follower {
 
     /// The caller holds the barrier that it set before the read.
     pub(crate) fn add_snapshot(&self, snapshot: Snapshot) -> Result<(), Diverged> {
-        self.update_locked_state(self.state.lock(), |state| state.add_snapshot(snapshot))
+        self.update_locked_state(self.state.write(), |state| state.add_snapshot(snapshot))
     }
 
     /// Forgets the keys of a sparse table that are not large, were not fetched lately, and have none of
@@ -289,7 +300,7 @@ impl Follower {
     pub(crate) fn take_table(&self, adopted: LogPosition) -> Result<Option<SlotTable>, Diverged> {
         self.inbox.lock().barriers.clear();
         self.apply_records()?;
-        let Some(state) = self.state.lock().take_if(|state| state.position.lsn >= adopted.lsn)
+        let Some(state) = self.state.write().take_if(|state| state.position.lsn >= adopted.lsn)
         else {
             return Ok(None);
         };
@@ -313,7 +324,7 @@ impl Follower {
     }
 
     fn update_state(&self, update: impl FnOnce(&mut State)) -> Result<(), Diverged> {
-        self.update_locked_state(self.state.lock(), |state| {
+        self.update_locked_state(self.state.write(), |state| {
             update(state);
             Ok(())
         })
@@ -321,7 +332,7 @@ impl Follower {
 
     fn update_locked_state(
         &self,
-        mut guard: MutexGuard<'_, Option<State>>,
+        mut guard: RwLockWriteGuard<'_, Option<State>>,
         update: impl FnOnce(&mut State) -> Result<(), Diverged>,
     ) -> Result<(), Diverged> {
         let state = guard.as_mut().ok_or(Diverged)?;
@@ -631,7 +642,7 @@ mod tests {
         let scan_barrier = follower.begin_read(ReadScope::Slot, |_| ()).unwrap().0;
         assert_eq!(advance_to(3, 0..0), Progress::Reached);
         let snapshot = Snapshot { contents, min_lsn: 3, max_lsn: 4, size_bytes: 1 };
-        follower.state.lock().as_mut().unwrap().install_snapshot(snapshot);
+        follower.state.write().as_mut().unwrap().install_snapshot(snapshot);
         assert_eq!((get_time_ms(0), advance_to(3, 0..0)), (None, Progress::Passed));
         assert_eq!(advance_to(5, 5..6), Progress::Busy);
         drop(scan_barrier);

@@ -75,10 +75,9 @@ pub fn compute_digest(table: &mut SlotTable) -> StateDigest {
 }
 
 /// Returns `None` if `key` is not resident.
-pub fn compute_key_digest(table: &mut SlotTable, key: &[u8]) -> Option<u64> {
+pub fn compute_key_digest(table: &SlotTable, key: &[u8]) -> Option<u64> {
     let mut effects = Vec::new();
-    let mut transaction = table.begin(0, &mut effects);
-    transaction.record_accesses(false);
+    let mut transaction = table.begin_shared(0, &mut effects);
     Some(match transaction.get_value(key).ok()? {
         None => 0,
         Some(ValueView::String(value)) => hash_value(value),

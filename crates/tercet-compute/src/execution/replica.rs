@@ -39,7 +39,7 @@ pub(crate) fn find_missing_keys<'k>(
     follower: &Follower,
     keys: impl Iterator<Item = &'k [u8]>,
 ) -> Vec<&'k [u8]> {
-    let Ok(mut guard) = lock_table(follower) else { return Vec::new() };
+    let Ok(guard) = lock_table(follower) else { return Vec::new() };
     keys.filter(|key| guard.get_table().get_residency(key) == Residency::Missing).collect()
 }
 
@@ -81,7 +81,7 @@ impl<'a> ReplicaExecution<'a> {
     /// Fails unless all keys of the command are resident, and have nothing to expire.
     #[inline]
     pub fn check_keys(
-        &mut self,
+        &self,
         spec: &CommandSpec,
         arguments: &[&[u8]],
     ) -> Result<(), ReplicaObstacle> {
@@ -89,7 +89,7 @@ impl<'a> ReplicaExecution<'a> {
         let is_clock_stopped = self.settings.max_clock_ms != u64::MAX
             || self.worker.node.metadata.standby.get_role_id().is_some();
         let min_deadline_ms = if is_clock_stopped { u64::MAX } else { self.view.now_ms };
-        let table = &*self.guard.get_table();
+        let table = self.guard.get_table();
         spec.get_keys(arguments).try_for_each(|key| match table.get_residency(key) {
             Residency::Missing => Err(ReplicaObstacle::MissingKey),
             Residency::Resident
@@ -124,7 +124,8 @@ impl<'a> ReplicaExecution<'a> {
         let cost = spec.estimate_cost(table, now_ms, arguments);
         let remaining_budget = budget.checked_sub(cost).ok_or(ReplicaObstacle::NeedsOwner)?;
         let (offset, mut effects) = (reply.get_offset(), Vec::new());
-        let mut transaction = table.begin(now_ms, &mut effects);
+        self.worker.statistics.add(Total::SharedReads, self.guard.is_shared().into());
+        let mut transaction = self.guard.begin_read(spec.get_keys(arguments), now_ms, &mut effects);
         let writer = ReplyWriter::new(reply.buffer, reply.protocol).with_limit(*budget);
         let mut context = Context::new(&mut transaction, writer);
         context.dialect = self.settings.dump_dialect;

@@ -86,9 +86,9 @@ impl Node {
             (UsedKeys { slot, ..UsedKeys::default() }, residency.read_expiry_time_ms(slot));
         let mut cursor = Some(0);
         while let Some(first_hash) = cursor
-            && let Ok(mut guard) = follower.try_lock_table()
+            && let Ok(guard) = follower.try_lock_table()
         {
-            let table = &*guard.get_table();
+            let table = guard.get_table();
             let next_hash = table.visit_key_uses(first_hash, KEYS_PER_VISIT, now_ms, |key_use| {
                 *key_count += 1;
                 if key_use.is_used && key_use.idle_seconds <= max_idle_seconds {

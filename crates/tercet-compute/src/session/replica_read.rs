@@ -464,7 +464,7 @@ impl Batch {
         if command.get_size_bytes() > MAX_INLINE_COST {
             return Err(ReplicaObstacle::NeedsOwner);
         }
-        let mut execution = state.start_replica_execution(follower, index_time)?;
+        let execution = state.start_replica_execution(follower, index_time)?;
         execution.check_keys(spec, arguments)?;
         let view = execution.view;
         drop(execution);

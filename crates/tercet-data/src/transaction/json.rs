@@ -2,6 +2,7 @@
 
 use tercet_json::{Delta, DeltaList, Draft, PackedValue};
 
+use super::shared::TableAccess;
 use super::{AccessError, Result, Transaction};
 use crate::ValueType;
 use crate::effect::Opcode;
@@ -21,7 +22,9 @@ impl Transaction<'_> {
         }
         let undo_count = version.undo_log.len();
         let is_latest = |&position: &_| std::ptr::eq(version.entry, &self.table.entries[position]);
-        let Some(position) = lookup.position.filter(is_latest) else {
+        let is_shared = matches!(self.table, TableAccess::Shared(_)) && undo_count == 0;
+        let Some(position) = lookup.position.filter(|position| !is_shared && is_latest(position))
+        else {
             let root = JsonView::new(version.entry, &[]).get_latest();
             return Ok(read(&mut Draft::from_value(Some(root))));
         };

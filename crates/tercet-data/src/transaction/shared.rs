@@ -36,7 +36,7 @@ impl DerefMut for TableAccess<'_> {
 
 impl SlotTable {
     /// Whether a read of `key` would change nothing: it is resident, has nothing to expire, and its
-    /// use in this second is recorded. A JSON document is reverted in place, so it is never shared.
+    /// use in this second is recorded. A JSON document's uncommitted changes are reverted in place.
     #[inline]
     pub fn can_read_shared(&self, key: &[u8], now_ms: u64) -> bool {
         let key_hash = self.hasher().hash_key(key);
@@ -45,14 +45,14 @@ impl SlotTable {
             && position.map(|position| &self.entries[position]).is_none_or(|entry| {
                 entry.is_referenced()
                     && entry.access_time() == AccessTime::new(now_ms, 0)
-                    && entry.value_type() != ValueType::Json
+                    && (entry.value_type() != ValueType::Json || !self.has_uncommitted_writes())
                     && !has_passed(entry.deadline_ms(), now_ms)
                     && !has_passed(entry.earliest_field_deadline_ms(), now_ms)
             })
     }
 
-    /// Like [`Self::begin`], for reads of keys for which [`Self::can_read_shared`] holds. Any other
-    /// access may panic. `effects` stays unchanged.
+    /// Like [`Self::begin`], for reads. It records no use of a key, and panics if it would have to
+    /// change anything else: see [`Self::can_read_shared`].
     #[inline]
     pub fn begin_shared<'a>(&'a self, now_ms: u64, effects: &'a mut Vec<u8>) -> Transaction<'a> {
         Transaction::with_access(TableAccess::Shared(self), now_ms, effects)

@@ -6,11 +6,14 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use parking_lot::{MappedMutexGuard, MappedRwLockReadGuard, MutexGuard, RwLock, RwLockReadGuard};
-use tercet_data::{Garbage, LoadedKey, SlotTable, get_hash_prefix};
+use parking_lot::{
+    MappedRwLockReadGuard, MappedRwLockWriteGuard, RwLock, RwLockReadGuard, RwLockWriteGuard,
+};
+use tercet_data::{Garbage, LoadedKey, SlotTable, Transaction, get_hash_prefix};
 use tercet_log::{LogPosition, Lsn, Record, SLOT_COUNT, Slot, Time};
 
 use super::{Barrier, Contents, Follower, MAX_BACKLOG_BYTES, ReadScope, Snapshot, State};
@@ -18,6 +21,8 @@ use crate::{ProbedIndex, Progress};
 
 /// Longer than a read or a batch of records holds the lock.
 const LOCK_TIMEOUT: Duration = Duration::from_micros(200);
+/// About 30 µs, which a sleep and its wake-up would take too.
+const SPIN_COUNT: usize = 1500;
 /// A fetched key stays for this many checks of the hot keys, in which its owner can list it.
 const RETAINED_CHECK_COUNT: usize = 12;
 
@@ -83,7 +88,25 @@ pub enum LockError {
 }
 
 /// A followed table at a committed position. Its holder must change no key.
-pub struct TableGuard<'a>(MappedMutexGuard<'a, State>);
+pub struct TableGuard<'a>(StateGuard<'a>);
+
+enum StateGuard<'a> {
+    Exclusive(MappedRwLockWriteGuard<'a, State>),
+    /// With the follower's `has_contended_reads`.
+    Shared(MappedRwLockReadGuard<'a, State>, &'a AtomicBool),
+}
+
+impl std::ops::Deref for StateGuard<'_> {
+    type Target = State;
+
+    #[inline]
+    fn deref(&self) -> &State {
+        match self {
+            Self::Exclusive(state) => state,
+            Self::Shared(state, _) => state,
+        }
+    }
+}
 
 impl TableGuard<'_> {
     #[inline]
@@ -99,8 +122,32 @@ impl TableGuard<'_> {
     }
 
     #[inline]
-    pub fn get_table(&mut self) -> &mut SlotTable {
-        &mut self.0.table
+    pub fn get_table(&self) -> &SlotTable {
+        &self.0.table
+    }
+
+    #[inline]
+    pub fn is_shared(&self) -> bool {
+        matches!(self.0, StateGuard::Shared(..))
+    }
+
+    /// Starts a read of `keys`, which must be resident and have nothing to expire at `now_ms`.
+    #[inline]
+    pub fn begin_read<'a, 'k>(
+        &'a mut self,
+        mut keys: impl Iterator<Item = &'k [u8]>,
+        now_ms: u64,
+        effects: &'a mut Vec<u8>,
+    ) -> Transaction<'a> {
+        match &mut self.0 {
+            StateGuard::Exclusive(state) => state.table.begin(now_ms, effects),
+            StateGuard::Shared(state, has_contended_reads) => {
+                if !keys.all(|key| state.table.can_read_shared(key, now_ms)) {
+                    has_contended_reads.store(false, Relaxed);
+                }
+                state.table.begin_shared(now_ms, effects)
+            }
+        }
     }
 }
 
@@ -133,7 +180,7 @@ impl FollowerFetch {
     pub fn finish(self, key: &[u8], fetched: Option<(LoadedKey, Lsn)>) {
         let Self { follower, barrier } = self;
         if let Some((loaded, lsn)) = fetched {
-            if let Some(state) = &mut *follower.state.lock() {
+            if let Some(state) = &mut *follower.state.write() {
                 state
                     .fetched_prefixes
                     .add_prefix(get_hash_prefix(state.table.hasher().hash_key(key)));
@@ -158,8 +205,24 @@ impl FollowerFetch {
 impl Follower {
     #[inline]
     pub fn try_lock_table(&self) -> Result<TableGuard<'_>, LockError> {
-        let guard = self.state.try_lock_for(LOCK_TIMEOUT).ok_or(LockError::Busy)?;
-        MutexGuard::try_map(guard, Option::as_mut).map(TableGuard).or(Err(LockError::Dropped))
+        if !self.has_contended_reads.load(Relaxed) {
+            if let Some(guard) = self.state.try_write() {
+                let guard = RwLockWriteGuard::try_map(guard, Option::as_mut);
+                return Ok(TableGuard(StateGuard::Exclusive(guard.or(Err(LockError::Dropped))?)));
+            }
+            self.has_contended_reads.store(true, Relaxed);
+        }
+        let try_read = |_| {
+            self.state.try_read().or_else(|| {
+                std::hint::spin_loop();
+                None
+            })
+        };
+        let guard = (0..SPIN_COUNT).find_map(try_read);
+        let guard =
+            guard.or_else(|| self.state.try_read_for(LOCK_TIMEOUT)).ok_or(LockError::Busy)?;
+        let guard = RwLockReadGuard::try_map(guard, Option::as_ref).or(Err(LockError::Dropped))?;
+        Ok(TableGuard(StateGuard::Shared(guard, &self.has_contended_reads)))
     }
 
     /// Takes committed `records`, and advances the table to exactly `index` if it can.
@@ -177,7 +240,7 @@ impl Follower {
         if next_lsn <= position.lsn {
             return Progress::Lacks { next_lsn };
         }
-        let guard = self.state.try_lock_for(LOCK_TIMEOUT);
+        let guard = self.state.try_write_for(LOCK_TIMEOUT);
         let Some(mut guard) = guard.filter(|_| self.record_memory.get_bytes() <= MAX_BACKLOG_BYTES)
         else {
             return Progress::Busy;

@@ -93,7 +93,7 @@ impl ComputeProcess {
         let (slot, arrival) = (read.slot, read.arrival);
         let ReplicaReads { tables, client, .. } = &mut self.replica_reads;
         if let Some(follower) = tables.find_follower(slot)
-            && let Ok(mut guard) = follower.try_lock_table()
+            && let Ok(guard) = follower.try_lock_table()
             && guard.get_read_time_ms(arrival).is_some()
         {
             let position = guard.get_position();

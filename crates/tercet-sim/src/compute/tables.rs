@@ -26,9 +26,8 @@ impl HeldTable {
     pub fn check_keys(&mut self, slot: Slot) -> u64 {
         let mut resident_count = 0;
         for key in KEYS {
-            if let Some(actual) = compute_key_digest(&mut self.table, key) {
-                let (expected, key) =
-                    (compute_key_digest(&mut self.model, key), key.escape_ascii());
+            if let Some(actual) = compute_key_digest(&self.table, key) {
+                let (expected, key) = (compute_key_digest(&self.model, key), key.escape_ascii());
                 assert_eq!(Some(actual), expected, "P2: key {key} of slot {slot} is wrong");
                 resident_count += 1;
             }
