@@ -23,7 +23,7 @@ use crate::testbed::{
     TercetConfig, Testbed, run_in_network_namespace, run_observed_schedule, start_packet_loss,
 };
 use crate::workload::WorkloadConfig;
-use crate::{cold, disk_usage, random_pauses, surge};
+use crate::{cold, disk_usage, random_pauses, rebuild, surge};
 
 pub(crate) const FAULT_RUN_TIMEOUT: Duration = Duration::from_millis(250);
 const LOOP_DISK_BYTES: u64 = 32 << 30;
@@ -144,6 +144,10 @@ pub struct Experiment {
     #[arg(long, conflicts_with_all = ["measure_disk", "log_tail"])]
     pub measure_fetches: bool,
 
+    /// Also report how fast Tercet's storage nodes copy and confirm replicas after the first fault
+    #[arg(long, requires = "faults", conflicts_with_all = ["measure_fetches", "log_tail", "phases"])]
+    pub measure_rebuild: bool,
+
     /// Restart Tercet's compute nodes before each round, so that no value is resident. A low
     /// TERCET_MAX_LOAD_RATE keeps it so
     #[arg(long)]
@@ -254,6 +258,7 @@ impl Experiment {
             let (mut report, schedule) = match (&tail, self.random_pauses) {
                 (Some(tail), _) => tail.measure_round(self, testbed),
                 (_, Some(duration)) => random_pauses::measure_round(self, testbed, duration),
+                _ if self.measure_rebuild => rebuild::measure_round(self, testbed),
                 _ if self.measure_disk => disk_usage::measure_round(self, testbed),
                 _ if self.measure_fetches => cold::measure_round(self, testbed),
                 _ if !self.resizes.is_empty() => self.measure_resizes(testbed),

@@ -18,6 +18,7 @@ pub mod phase;
 pub mod plot;
 mod poller;
 mod random_pauses;
+mod rebuild;
 pub mod recovery;
 pub mod report;
 pub mod resources;

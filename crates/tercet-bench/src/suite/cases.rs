@@ -50,6 +50,12 @@ pub(super) const LAUNCH_CASES: &[Case] = &[
     ("population", ALONE, "--population --players 200000"),
 ];
 
+#[rustfmt::skip]
+pub(super) const REBUILD_CASES: &[Case] = &[
+    ("empty-disk", ALONE, "--fault wipe:storage-0@15s+0s"),
+    ("restart", ALONE, "--fault kill:storage-0@15s+0s"),
+];
+
 /// In each case, one request or pipeline for every connection takes longer than the clients' timeout.
 #[rustfmt::skip]
 pub(super) const OVERLOAD_CASES: &[Case] = &[

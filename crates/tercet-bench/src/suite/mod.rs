@@ -10,7 +10,7 @@ use clap::ValueEnum;
 
 use self::cases::{
     COLD_CASES, Case, LATENCY_CASES, LAUNCH_CASES, MEMORY_CASES, OVERLOAD_CASES, POPULATION_CASES,
-    RECOVERY_CASES, TAKEOVER_CASES, THROUGHPUT_CASES,
+    REBUILD_CASES, RECOVERY_CASES, TAKEOVER_CASES, THROUGHPUT_CASES,
 };
 use crate::experiment::{Experiment, System};
 use crate::plot::{draw_bars, draw_series};
@@ -25,6 +25,8 @@ enum Suite {
     Population,
     /// Tenfold growth of the load and the nodes, and their return to the initial size
     Launch,
+    /// The rate at which a storage node's replicas are copied or confirmed, and the latency meanwhile
+    Rebuild,
     /// Latency, disk reads and CPU time while data is not resident
     Cold,
     /// Unavailability after each kind of failure, by data size and log tail
@@ -111,6 +113,14 @@ impl SuiteConfig {
                      --resize 30/12@80s --phase peak@120s --phase shrinking@150s \
                      --resize 15/12@170s --resize 3/3@185s --phase end@225s",
                     LAUNCH_CASES,
+                    &mut add_result,
+                ),
+                Suite::Rebuild => self.run_cases(
+                    // The load of one of ten replica sets at 1.5M operations per second, and 5% of its data.
+                    "--measure-rebuild --population --players 150000 --rate 150000 --storage-nodes 3 \
+                     --compute-threads 1 --leaderboard-members 100000 --threads 4 --duration 80s \
+                     --env TERCET_MAX_RETAINED_WAL=256MiB",
+                    REBUILD_CASES,
                     &mut add_result,
                 ),
                 Suite::Cold => self.run_cases(

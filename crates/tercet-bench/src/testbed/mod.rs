@@ -23,6 +23,7 @@ pub use self::peer::{PeerCluster, PeerConfig, Replication};
 pub(crate) use self::process_tree::signal_process_trees;
 pub use self::read_limit::ReadLimit;
 pub use self::resize::Resize;
+pub(crate) use self::tercet::read_metric;
 pub use self::tercet::{TercetCluster, TercetConfig, sum_metric};
 use crate::generator::Endpoint;
 use crate::resources::ProcessMonitor;

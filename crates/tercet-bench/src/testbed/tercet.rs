@@ -446,7 +446,7 @@ pub fn sum_metric(nodes: &[Node], role: Role, prefix: &str) -> anyhow::Result<f6
 }
 
 /// Returns the sum of the node's samples that start with `prefix`, if it has any.
-fn read_metric(node: &Node, prefix: &str) -> anyhow::Result<Option<f64>> {
+pub(crate) fn read_metric(node: &Node, prefix: &str) -> anyhow::Result<Option<f64>> {
     let response = request_http(node, "/metrics")?;
     let samples = response.lines().filter(|line| line.starts_with(prefix));
     let values = samples.filter_map(|line| line.rsplit_once(' ')?.1.parse::<f64>().ok());
