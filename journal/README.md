@@ -34,6 +34,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [A replica that was known to differ was served](storage-differing-replica.md)
 - [A miss costs one disk read again](one-read-misses.md)
 - [Reads on a limited disk](read-priorities.md)
+- [Rebuilding a storage node](storage-rebuild.md)
 - [Verifying a restarted disk](storage-restart-verification.md)
 - [Trusting a disk without a restart](trusting-disks.md)
 - [Catching up after a stalled disk](latency-disk-faults.md)

@@ -52,14 +52,17 @@ pub(crate) fn measure_round(
     nodes.retain(|node| node.role == Role::Storage);
     let fault_offset = experiment.faults.iter().map(|fault| fault.start).min().unwrap_or_default();
     let mut samples = Vec::new();
-    let (mut report, schedule) = experiment.measure_round(System::Tercet, testbed, |start_time| {
-        std::thread::sleep((start_time + fault_offset).saturating_duration_since(Instant::now()));
-        while start_time.elapsed() < experiment.load.duration {
-            samples.push(take_sample(&nodes, start_time));
-            std::thread::sleep(SAMPLE_INTERVAL);
-        }
-        Ok(Vec::new())
-    })?;
+    let (mut report, schedule) =
+        experiment.measure_round(System::Tercet, testbed, |start_time| {
+            std::thread::sleep(
+                (start_time + fault_offset).saturating_duration_since(Instant::now()),
+            );
+            while start_time.elapsed() < experiment.load.duration {
+                samples.push(take_sample(&nodes, start_time));
+                std::thread::sleep(SAMPLE_INTERVAL);
+            }
+            Ok(Vec::new())
+        })?;
     // The nodes of a zone have equal shares.
     let node_bytes = experiment.workload.count_live_bytes() as f64 * 3.0 / nodes.len() as f64;
     report.add_measurements([("node GB", node_bytes / 1e9)]);

@@ -2,7 +2,8 @@
 //!
 //! Checksums cannot show a fault that preceded them. Contents that this process did not build from
 //! their owner's records, because it found them on the disk or got them as a snapshot, are therefore
-//! compared with a peer once. The slot then stays confirmed, since a read verifies its owner's
+//! compared with a peer once, which a snapshot's sender usually does.
+//! The slot then stays confirmed, since a read verifies its owner's
 //! checksum of each record, and a flush or a compaction verifies its output.
 
 use tercet_log::{Lsn, Slot};

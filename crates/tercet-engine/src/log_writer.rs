@@ -4,12 +4,12 @@ use std::sync::Arc;
 use tercet_log::durable::LogWrite;
 use tercet_log::{EpochHistory, Slot};
 
+use crate::confirmation::Confirmation;
 use crate::engine::Shared;
 use crate::error::Result;
 use crate::fs::FileSystem;
 use crate::record_file::{RecordFile, RecordReference};
-use crate::run::Section;
-use crate::snapshot::StagedSnapshot;
+use crate::snapshot::{InstalledSection, StagedSnapshot};
 use crate::wal::{Reset, WalWriter, encode_reference, encode_reset, encode_write};
 use crate::witness_log::WitnessLog;
 use crate::write_queue::is_deferrable;
@@ -165,7 +165,7 @@ impl<F: FileSystem> LogWriter<F> {
         self.reset_slots(resets.collect())
     }
 
-    fn reset_slots(&mut self, resets: Vec<(Reset, Option<Section<F>>)>) -> Result<()> {
+    fn reset_slots(&mut self, resets: Vec<(Reset, Option<InstalledSection<F>>)>) -> Result<()> {
         let first_sequence = self.log_entries(
             &resets,
             |(reset, _), output| {
@@ -179,9 +179,13 @@ impl<F: FileSystem> LogWriter<F> {
         for (sequence, (reset, section)) in (first_sequence..).zip(resets) {
             self.uncommitted_files.retain(|file| file.slot != reset.slot);
             let mut data = self.shared.slots.lock(reset.slot);
+            let lsn = reset.lsn;
             data.apply_reset(reset, sequence);
-            if let Some(section) = section {
+            if let Some(InstalledSection { section, is_confirmed }) = section {
                 data.insert_section(section);
+                if is_confirmed {
+                    data.confirmation = Confirmation::From(lsn);
+                }
             }
         }
         self.shared.request_planning();

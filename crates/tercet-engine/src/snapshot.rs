@@ -7,13 +7,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tercet_data::effect::{EffectClass, SortKey, decode_effects};
+use tercet_data::effect::{Effect, EffectClass, SortKey, decode_effects};
 use tercet_log::{EpochHistory, Lsn, Slot};
 
 use crate::engine::{Engine, Shared};
 use crate::error::{EngineError, Result};
 use crate::fs::FileSystem;
 use crate::run::{CHECKPOINT_LEVEL, Run, RunWriter, Section, SectionHeader};
+use crate::snapshot_blocks::{BlockChecksum, split_block};
+use crate::statistics::Counters;
 use crate::wal::Reset;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,6 +23,8 @@ pub struct SnapshotSlot {
     pub slot: Slot,
     pub lsn: Lsn,
     pub history: EpochHistory,
+    /// Two replicas have the same contents, so the slot needs no further comparison.
+    pub is_confirmed: bool,
 }
 
 /// Writes the output of whole-slot scans, one slot after another, to one file.
@@ -30,6 +34,29 @@ pub struct SnapshotBuilder<F: FileSystem> {
     slots: Vec<SnapshotSlot>,
     section_indexes: BTreeMap<Slot, usize>,
     current: Option<LastEffect>,
+    /// Of the current slot.
+    checksum: BlockChecksum,
+    is_confirmed: bool,
+    used_space: UsedSpace,
+}
+
+/// A builder's part of `incoming_snapshot_bytes`.
+struct UsedSpace {
+    counters: Arc<Counters>,
+    byte_count: u64,
+}
+
+impl UsedSpace {
+    fn grow_to(&mut self, byte_count: u64) {
+        let added_bytes = byte_count - std::mem::replace(&mut self.byte_count, byte_count);
+        self.counters.incoming_snapshot_bytes.add(added_bytes);
+    }
+}
+
+impl Drop for UsedSpace {
+    fn drop(&mut self) {
+        self.counters.incoming_snapshot_bytes.subtract(self.byte_count);
+    }
 }
 
 /// The slot being added, and the sort key of its last effect.
@@ -50,6 +77,9 @@ impl<F: FileSystem> Engine<F> {
             slots: Vec::new(),
             section_indexes: BTreeMap::new(),
             current: None,
+            checksum: BlockChecksum::default(),
+            is_confirmed: false,
+            used_space: UsedSpace { counters: self.shared.counters.clone(), byte_count: 0 },
         })
     }
 }
@@ -58,6 +88,7 @@ impl<F: FileSystem> SnapshotBuilder<F> {
     /// Adds the next effects of `slot`. After an error the slot must be abandoned.
     pub fn add_effects(&mut self, slot: Slot, effects: &[u8]) -> Result<()> {
         self.check_slot(slot)?;
+        self.is_confirmed = false;
         let mut previous = self.current.as_ref().map(|last| SortKey {
             key_hash: last.key_hash,
             key: &last.key,
@@ -71,7 +102,7 @@ impl<F: FileSystem> SnapshotBuilder<F> {
             }
             previous = sort_key;
             self.writer.add_effect(effect);
-            // There is no second source. The slot is compared with a peer after its installation.
+            // The sender's checksum, or a comparison after the installation, covers the input.
             self.writer.expect_effect(effect);
         }
         self.current = previous.map(|SortKey { key_hash, key, member }| LastEffect {
@@ -80,7 +111,37 @@ impl<F: FileSystem> SnapshotBuilder<F> {
             key: key.to_vec(),
             member: member.map(|(hash, member)| (hash, member.to_vec())),
         });
+        self.used_space.grow_to(self.writer.end_offset());
         self.writer.write_pending(&mut |_| {})
+    }
+
+    /// Like [`Self::add_effects`], for the output of a [`crate::BlockEncoder`].
+    pub fn add_blocks(&mut self, slot: Slot, mut blocks: &[u8]) -> Result<()> {
+        let mut buffer = Vec::new();
+        while !blocks.is_empty() {
+            let (stored, contents) = split_block(&mut blocks, &mut buffer)
+                .ok_or_else(|| EngineError::invalid_effects(slot, "a block is damaged"))?;
+            let first = Effect::decode(contents)
+                .map_err(|error| EngineError::invalid_effects(slot, error))?;
+            self.writer.start_compressed_block(first.key_hash, contents.len(), stored);
+            self.add_effects(slot, contents)?;
+            // Last, so that it covers all that the writer has verified against.
+            self.checksum.add_block(contents);
+        }
+        Ok(())
+    }
+
+    /// Checks that the blocks of `slot` are all that its sender has encoded. If the sender has compared
+    /// them with a peer, the installed slot is confirmed.
+    pub fn verify_checksum(&mut self, slot: Slot, expected: u64, is_compared: bool) -> Result<()> {
+        self.check_slot(slot)?;
+        let actual = self.checksum.0;
+        if actual != expected {
+            let reason = format!("snapshot has checksum {actual:#x}, expected {expected:#x}");
+            return Err(EngineError::invalid_effects(slot, reason));
+        }
+        self.is_confirmed = is_compared;
+        Ok(())
     }
 
     /// Declares that the effects added for `slot`, which may be none, are its state at `lsn`.
@@ -95,7 +156,7 @@ impl<F: FileSystem> SnapshotBuilder<F> {
             ..SectionHeader::default()
         });
         self.section_indexes.insert(slot, self.slots.len());
-        self.slots.push(SnapshotSlot { slot, lsn, history });
+        self.slots.push(SnapshotSlot { slot, lsn, history, is_confirmed: self.is_confirmed });
         self.abandon_slot();
         let data = self.shared.slots.lock_sections(slot);
         Ok(new_bytes < data.sections().iter().map(|section| section.contents().data_length).sum())
@@ -104,7 +165,7 @@ impl<F: FileSystem> SnapshotBuilder<F> {
     /// Discards the effects added since the last `finish_slot`.
     pub fn abandon_slot(&mut self) {
         self.writer.start_section(true);
-        self.current = None;
+        (self.current, self.checksum, self.is_confirmed) = Default::default();
     }
 
     fn check_slot(&self, slot: Slot) -> Result<()> {
@@ -157,13 +218,19 @@ impl<F: FileSystem> StagedSnapshot<F> {
         &self.slots
     }
 
-    pub(crate) fn create_reset(&self, slot: Slot) -> (Reset, Section<F>) {
+    pub(crate) fn create_reset(&self, slot: Slot) -> (Reset, InstalledSection<F>) {
         let Some(&index) = self.section_indexes.get(&slot) else {
             panic!("slot {slot} is not in the snapshot");
         };
-        let SnapshotSlot { lsn, history, .. } = self.slots[index].clone();
-        (Reset { slot, generation: self.run.id, lsn, history }, Section::new(&self.run, index))
+        let SnapshotSlot { lsn, history, is_confirmed, .. } = self.slots[index].clone();
+        let section = InstalledSection { section: Section::new(&self.run, index), is_confirmed };
+        (Reset { slot, generation: self.run.id, lsn, history }, section)
     }
+}
+
+pub(crate) struct InstalledSection<F: FileSystem> {
+    pub section: Section<F>,
+    pub is_confirmed: bool,
 }
 
 impl<F: FileSystem> Drop for StagedSnapshot<F> {

@@ -24,7 +24,7 @@ pub struct FreeSpace {
     /// The same without the limit of `max_disk_usage_bytes`.
     pub(crate) physical_spare_bytes: u64,
     /// What can be written before `is_full` holds.
-    surplus_bytes: u64,
+    pub surplus_bytes: u64,
     /// Only the reserve and the room for compaction are left.
     pub is_full: bool,
     /// Half of the reserve is used too.
@@ -44,7 +44,9 @@ impl<F: FileSystem> Engine<F> {
         let Shared { fs, config, counters, .. } = &*self.shared;
         let step_output_bytes = counters.step_output_bytes.get();
         let physical_bytes = fs.get_available_bytes().context("stat", "the data directory")?;
-        let used_bytes = self.shared.get_wal_bytes() + counters.run_bytes.get();
+        let used_bytes = self.shared.get_wal_bytes()
+            + counters.run_bytes.get()
+            + counters.incoming_snapshot_bytes.get();
         let allowed_bytes = config.max_disk_usage_bytes.saturating_sub(used_bytes);
         let available_bytes = physical_bytes.min(allowed_bytes);
         let unflushed_bytes = self.get_memtable_bytes()

@@ -64,6 +64,8 @@ pub(crate) struct Counters {
     pub largest_input_bytes: SharedU64,
     /// What the running compaction step has written.
     pub step_output_bytes: SharedU64,
+    /// What the unfinished snapshots have written.
+    pub incoming_snapshot_bytes: SharedU64,
     /// The space that record files need beyond their allocation, until the WAL names them.
     pub incoming_file_bytes: SharedU64,
     /// The record files that `appended_bytes` does not include yet.

@@ -48,7 +48,7 @@ pub struct StorageConfig {
     pub scan_read_size: ByteSize,
 
     /// Bytes per second for copying from peers, besides what new writes add; ignored while commits depend on the copy
-    #[arg(long, value_name = "SIZE", default_value = "200MB", value_parser = parse_positive_size)]
+    #[arg(long, value_name = "SIZE", default_value = "500MB", value_parser = parse_positive_size)]
     pub catch_up_rate: ByteSize,
 
     /// Bytes per second that the scrubber reads

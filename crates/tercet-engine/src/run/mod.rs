@@ -3,7 +3,7 @@
 //! Layout: each section's data blocks, the index block, the directory block, zero padding, and a
 //! footer at the end of the last page. All but the data blocks stay in memory.
 
-mod block;
+pub mod block;
 mod cursor;
 mod file;
 mod filter;

@@ -32,6 +32,8 @@ pub struct RunWriter<F: FileSystem> {
     index: Vec<u8>,
     section: SectionBuilder,
     block: Vec<u8>,
+    /// The length that `block` will have, and what to store for it, if that is known.
+    compressed_block: (usize, Vec<u8>),
     verifier: RunVerifier,
 }
 
@@ -74,6 +76,7 @@ impl<F: FileSystem> RunWriter<F> {
             index: Vec::new(),
             section: SectionBuilder::new(shared.config.block_bytes),
             block: Vec::new(),
+            compressed_block: Default::default(),
             verifier: RunVerifier::new(shared.config.block_bytes),
         })
     }
@@ -103,6 +106,7 @@ impl<F: FileSystem> RunWriter<F> {
     /// `is_complete` states that its `base_lsn` will be 0.
     pub fn start_section(&mut self, is_complete: bool) {
         self.block.clear();
+        self.compressed_block.0 = 0;
         self.section.reset(self.end_offset(), is_complete);
         self.verifier.start_section(self.end_offset(), is_complete);
     }
@@ -123,6 +127,13 @@ impl<F: FileSystem> RunWriter<F> {
         self.block.extend_from_slice(effect.encoded);
     }
 
+    /// Starts a block with the next `length` bytes of effects, which compress to `stored`.
+    pub fn start_compressed_block(&mut self, first_key_hash: u64, length: usize, stored: &[u8]) {
+        self.finish_block(Some(first_key_hash));
+        self.compressed_block.0 = length;
+        stored.clone_into(&mut self.compressed_block.1);
+    }
+
     /// Adds the current section's next effect as a second computation gives it.
     #[inline]
     pub fn expect_effect(&mut self, effect: Effect<'_>) {
@@ -134,7 +145,10 @@ impl<F: FileSystem> RunWriter<F> {
             return;
         }
         let offset = self.end_offset();
-        let stored = self.compressor.compress(&self.block);
+        let stored = match std::mem::take(&mut self.compressed_block.0) == self.block.len() {
+            true => &self.compressed_block.1,
+            false => self.compressor.compress(&self.block),
+        };
         let output = self.pending.add_bytes(HEADER_LENGTH + stored.len());
         encode_block(stored, self.block.len(), self.id, offset, output);
         self.verifier.add_block(output, self.id, offset, next_key_hash);

@@ -1,8 +1,11 @@
 //! Reads that need no second replica, and what they rely on.
 
+use std::ops::ControlFlow;
+
 use tercet_engine::fs::{read_checked_file, write_checked_file};
 use tercet_engine::{EngineConfig, EngineError, ScanRequest, ScanSnapshot, Selection};
 use tercet_log::durable::LogWrite;
+use tercet_log::message::ReadItem;
 use tercet_log::{Epoch, HashRange, Lsn};
 use tercet_simdisk::{SimulatedDisk, SimulatedFileSystem};
 
@@ -57,6 +60,89 @@ fn comparison_of_replaced_contents_does_not_confirm_a_snapshot() {
     node.writer.install_snapshot(&builder.finish().unwrap(), &[1]).unwrap();
     node.engine.confirm_slot(old_state);
     assert!(!is_fetch_confirmed(&node, Lsn::MAX));
+}
+
+/// Returns the effects of 200 keys, their blocks in two parts, and the checksum.
+fn encode_snapshot(node: &Node) -> (Vec<u8>, [Vec<u8>; 2], u64) {
+    let mut source = open_node(&SimulatedDisk::new(1));
+    let encode_key =
+        |index: usize| encode_set(&format!("key{index}"), &vec![index as u8; 50 * index]);
+    source.commit(1, (0..200).map(encode_key)).unwrap();
+    let parts = scan_effects(&source);
+    let mut encoder = node.engine.create_block_encoder(1);
+    let mut blocks = parts.iter().map(|effects| encoder.encode_effects(effects).unwrap());
+    let blocks = [blocks.next().unwrap().to_vec(), blocks.flatten().collect()];
+    (parts.concat(), blocks, encoder.get_checksum())
+}
+
+fn scan_effects(node: &Node) -> Vec<Vec<u8>> {
+    let (mut scanner, mut parts) = (node.engine.create_scanner(Default::default()), Vec::new());
+    let mut add_item = |item| {
+        if let ReadItem::Effects { effects, .. } = item {
+            parts.push(effects.to_vec());
+        }
+        ControlFlow::Continue(())
+    };
+    scanner.scan(create_request(1, Selection::ALL), &mut add_item).unwrap();
+    parts
+}
+
+#[test]
+fn snapshot_is_confirmed_only_if_its_sender_has_compared_it() {
+    for (is_compared, block_bytes) in [(false, 4096), (true, 4096), (true, 512)] {
+        let (effects, blocks, checksum) = encode_snapshot(&open_node(&SimulatedDisk::new(0)));
+        assert!(blocks.concat().len() < effects.len() / 4);
+        let (disk, config) =
+            (SimulatedDisk::new(0), EngineConfig { block_bytes, ..Default::default() });
+        let mut node = TestNode::open(disk.mount(), config).unwrap();
+        node.commit(1, []).unwrap();
+        let mut builder = node.engine.create_snapshot_builder().unwrap();
+        blocks.iter().for_each(|blocks| builder.add_blocks(1, blocks).unwrap());
+        builder.verify_checksum(1, checksum, is_compared).unwrap();
+        builder.finish_slot(1, 9, node.engine.get_log_state(1).history).unwrap();
+        node.writer.install_snapshot(&builder.finish().unwrap(), &[1]).unwrap();
+        assert_eq!(is_fetch_confirmed(&node, Lsn::MAX), is_compared);
+        assert!(scan_effects(&node).concat() == effects);
+
+        disk.kill_process();
+        let node = open_node(&disk);
+        assert!(!is_fetch_confirmed(&node, Lsn::MAX));
+        assert!(scan_effects(&node).concat() == effects);
+    }
+}
+
+#[test]
+fn snapshot_that_was_changed_on_its_way_is_refused() {
+    let node = open_node(&SimulatedDisk::new(0));
+    let (_, [first, second], checksum) = encode_snapshot(&node);
+    let receive_blocks = |blocks: &[u8]| {
+        let mut builder = node.engine.create_snapshot_builder().unwrap();
+        builder.add_blocks(1, blocks).and_then(|()| builder.verify_checksum(1, checksum, true))
+    };
+    let whole = [&first[..], &second].concat();
+    receive_blocks(&whole).unwrap();
+    let mut cases = vec![first, second, whole[..whole.len() - 1].to_vec(), Vec::new()];
+    for index in (0..whole.len()).step_by(97) {
+        cases.push(whole.clone());
+        cases.last_mut().unwrap()[index] ^= 1 << (index % 8);
+    }
+    for (index, blocks) in cases.iter().enumerate() {
+        let result = receive_blocks(blocks);
+        assert!(matches!(result, Err(EngineError::InvalidEffects { .. })), "case {index}");
+    }
+}
+
+#[test]
+fn unfinished_snapshot_counts_toward_the_disk_limit() {
+    let config = EngineConfig { max_disk_usage_bytes: 1 << 30, ..EngineConfig::default() };
+    let node = TestNode::open(SimulatedDisk::new(0).mount(), config).unwrap();
+    let get_available_bytes = || node.engine.measure_free_space().unwrap().available_bytes;
+    let (initial_bytes, (_, blocks, _)) = (get_available_bytes(), encode_snapshot(&node));
+    let mut builder = node.engine.create_snapshot_builder().unwrap();
+    builder.add_blocks(1, &blocks.concat()).unwrap();
+    assert!(initial_bytes - get_available_bytes() > blocks[1].len() as u64);
+    drop(builder);
+    assert_eq!(get_available_bytes(), initial_bytes);
 }
 
 /// The state file stands for memory: nothing else verifies its records' own checksums.

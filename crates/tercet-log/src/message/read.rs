@@ -94,6 +94,9 @@ pub enum ReadOperation {
     /// response has `Records` in the order of the slots, and omits those that memory cannot supply.
     /// These requests are answered in order. Since cluster version 6.
     ReadRecentLog { starts: Vec<(ReadTarget, Lsn)> },
+    /// Like a `Scan` of whole slots, for a new replica. It has `Blocks` in place of `Effects`, and
+    /// `SnapshotChecksum` before `SnapshotEnd`. Needs `SNAPSHOT_BLOCKS_VERSION`.
+    ReadSnapshots { targets: Vec<ReadTarget> },
 }
 
 /// The keys of a slot that its owner has used recently. It is a hint, and says nothing about
@@ -137,6 +140,14 @@ impl KeyDigest {
 }
 
 impl ReadOperation {
+    /// The targets of a read of whole slots, or of one hash range in each.
+    pub fn get_scan_targets(&self) -> Option<&[ReadTarget]> {
+        match self {
+            Self::Scan { targets, .. } | Self::ReadSnapshots { targets } => Some(targets),
+            _ => None,
+        }
+    }
+
     /// Whether this is a fetch whose whole result may be buffered.
     pub fn is_bounded_fetch(&self) -> bool {
         matches!(self, Self::Fetch { max_key_bytes: Some(_), .. })
@@ -209,6 +220,17 @@ pub enum ReadItem {
     /// In the order of a scan. The digest of a selected key follows that of its type and deadline.
     Digests(Vec<KeyDigest>),
     HotKeys(HotKeyList),
+    /// Effects in compressed blocks, which the receiver stores as they are.
+    Blocks {
+        slot: Slot,
+        blocks: Bytes,
+    },
+    /// Of the contents of the slot's `Blocks`. `is_compared` states that a second replica has the same.
+    SnapshotChecksum {
+        slot: Slot,
+        checksum: u64,
+        is_compared: bool,
+    },
 }
 
 /// Why a replica cannot answer a read. None of these means that the data is absent (I9).

@@ -1,13 +1,11 @@
 //! Copying from peers: closing gaps, following as a learner, and repairing corrupt slots.
-//!
-//! Each peer serves at most one request of each [`CopyKind`] at a time, and a request covers many
-//! slots. So a short gap, on which a takeover may be waiting, never queues behind bulk data.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tercet_prefetch::Lookahead;
 
+use super::copy_batches::{CopyBatches, SnapshotSlotCount};
 use super::copy_choice::{CopyKind, choose_copy_kind, list_sources};
 use super::slot::{SlotReplica, Stream};
 use super::{DiskWrite, Replica};
@@ -65,6 +63,9 @@ pub(super) struct CatchUp {
     uncommitted_records: Vec<(Slot, Lsn)>,
     /// What may be copied beyond the driver's rate limit, because writes have extended the gaps.
     credit_bytes: usize,
+    snapshot_slot_count: SnapshotSlotCount,
+    /// Every peer answers `ReadSnapshots`.
+    has_snapshot_blocks: bool,
 }
 
 impl CatchUp {
@@ -113,8 +114,11 @@ impl Replica {
         if self.catch_up.deadline.take_if(|deadline| *deadline <= now).is_none() {
             return Vec::new();
         }
-        let busy: BTreeSet<_> = self.catch_up.copies.values().map(|c| (c.peer, c.kind)).collect();
-        let mut batches: BTreeMap<(NodeId, CopyKind), BTreeSet<Slot>> = BTreeMap::new();
+        let mut batches = CopyBatches::new(
+            self.catch_up.copies.values().map(|copy| (copy.peer, copy.kind)),
+            self.catch_up.snapshot_slot_count.0.min(self.limits.max_snapshot_slot_count),
+            self.is_disk_full(),
+        );
         let mut pending_slots = std::mem::take(&mut self.catch_up.pending_slots);
         pending_slots.retain(|&slot| {
             let Some(state) = self.slots.get_mut(slot) else { return false };
@@ -129,19 +133,12 @@ impl Replica {
             if (state.catch_up.has_bulk_request && !is_hedged) || state.is_receiving_snapshot {
                 return true;
             }
-            for peer in list_sources(state, kind, self.node, &self.down_nodes) {
-                if busy.contains(&(peer, kind)) {
-                    continue;
-                }
-                let batch = batches.entry((peer, kind)).or_default();
-                if is_hedged {
-                    batch.insert(slot);
-                } else if batch.len() < kind.get_max_slot_count(&self.limits) {
-                    batch.insert(slot);
-                    state.catch_up.has_bulk_request = true;
-                    state.is_receiving_snapshot = kind.is_snapshot();
-                    break;
-                }
+            let peers = list_sources(state, kind, self.node, &self.down_nodes);
+            if is_hedged {
+                peers.iter().for_each(|&peer| _ = batches.add_slot(slot, kind, &[peer]));
+            } else if batches.add_slot(slot, kind, &peers) {
+                state.catch_up.has_bulk_request = true;
+                state.is_receiving_snapshot = kind.is_snapshot();
             }
             true
         });
@@ -151,18 +148,11 @@ impl Replica {
         self.catch_up.pending_slots = pending_slots;
         self.catch_up.adopting_slots.retain(|&slot| {
             let session = self.slots.get(slot).and_then(SlotReplica::get_witness_session);
-            let Some(lane) = session.map(|session| (session.partner, CopyKind::AdoptedRecords))
-            else {
-                return false;
-            };
-            if !busy.contains(&lane) {
-                batches.entry(lane).or_default().insert(slot);
-            }
-            busy.contains(&lane)
+            session.is_some_and(|session| {
+                !batches.add_slot(slot, CopyKind::AdoptedRecords, &[session.partner])
+            })
         });
-        let copies = (batches.into_iter())
-            .map(|((peer, kind), slots)| ActiveCopy::new(peer, kind, slots))
-            .chain(self.plan_shrinking_copy(now));
+        let copies = batches.into_copies().chain(self.plan_shrinking_copy(now));
         copies.map(|copy| self.start_copy(copy, now)).collect()
     }
 
@@ -177,7 +167,11 @@ impl Replica {
                 min_lsn: state.log.last_lsn + u64::from(!state.catch_up.is_corrupt),
             };
             let targets = states.map(make_target).collect();
-            ReadOperation::Scan { targets, hash_range: HashRange::ALL, max_key_bytes: None }
+            if self.catch_up.has_snapshot_blocks {
+                ReadOperation::ReadSnapshots { targets }
+            } else {
+                ReadOperation::Scan { targets, hash_range: HashRange::ALL, max_key_bytes: None }
+            }
         } else {
             let find_start = |state: &SlotReplica| match copy.kind {
                 CopyKind::AdoptedRecords => state.find_missing_adopted_lsn().unwrap_or(Lsn::MAX),
@@ -203,6 +197,16 @@ impl Replica {
             false => ReadClass::Planned,
         };
         ReadRequest { request_id, storage_node, class, operation }
+    }
+
+    /// States whether the cluster version allows `ReadSnapshots`.
+    pub fn set_snapshot_blocks(&mut self, is_supported: bool) {
+        self.catch_up.has_snapshot_blocks = is_supported;
+    }
+
+    /// Reports the size of the complete snapshots of one request, which sizes the next ones.
+    pub fn record_snapshot_bytes(&mut self, slot_count: usize, byte_count: u64) {
+        self.catch_up.snapshot_slot_count.record_answer(slot_count, byte_count);
     }
 
     /// Returns how many of `byte_count` copied bytes are exempt from the driver's rate limit, so that
@@ -362,12 +366,15 @@ impl Replica {
                 self.finish_slot_copy(id, slot, delay, now);
             }
             ReadItem::Failed { slot, error } if copy.slots.contains(&slot) => {
-                let state = self.slots.get_mut(slot).expect("a requested slot is hosted");
-                if error == ReadError::TooOld && copy.kind != CopyKind::AdoptedRecords {
-                    state.catch_up.too_old_lsn = Some(state.log.last_lsn);
-                    state.catch_up.too_old_peer = Some(copy.peer);
-                }
+                let (peer, kind) = (copy.peer, copy.kind);
                 self.finish_slot_copy(id, slot, None, now);
+                let state = self.slots.get_mut(slot).expect("a requested slot is hosted");
+                if error == ReadError::TooOld && kind != CopyKind::AdoptedRecords {
+                    state.catch_up.too_old_lsn = Some(state.log.last_lsn);
+                    state.catch_up.too_old_peer = Some(peer);
+                    // The peer works, so it takes its share of the snapshots.
+                    state.catch_up.last_failed_peer = None;
+                }
             }
             _ => {}
         }

@@ -28,14 +28,6 @@ impl CopyKind {
     pub fn is_snapshot(self) -> bool {
         matches!(self, Self::Snapshot | Self::SlowSnapshot | Self::SmallerSnapshot)
     }
-
-    pub fn get_max_slot_count(self, limits: &ReplicaLimits) -> usize {
-        match self {
-            Self::Snapshot => limits.max_snapshot_slot_count,
-            Self::SlowSnapshot => 1,
-            _ => usize::MAX,
-        }
-    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]

@@ -8,6 +8,7 @@ mod absence;
 mod append;
 mod boot;
 mod catch_up;
+mod copy_batches;
 mod copy_choice;
 mod disk_space;
 mod failure_detector;

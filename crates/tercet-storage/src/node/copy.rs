@@ -83,6 +83,10 @@ impl<F: FileSystem> CopyReceiver<F> {
             ReadItem::Effects { slot, effects } => {
                 self.get_builder(node)?.add_effects(slot, &effects)
             }
+            ReadItem::Blocks { slot, blocks } => self.get_builder(node)?.add_blocks(slot, &blocks),
+            ReadItem::SnapshotChecksum { slot, checksum, is_compared } => {
+                self.get_builder(node)?.verify_checksum(slot, checksum, is_compared)
+            }
             ReadItem::SnapshotEnd { slot, lsn, history } => {
                 self.complete_snapshot_bytes = self.received_bytes;
                 self.last_complete_slot = Some(slot);
@@ -169,6 +173,8 @@ impl<F: FileSystem> CopyReceiver<F> {
                 lsn: end.lsn,
                 history: end.history.clone(),
             }));
+            let byte_count = self.complete_snapshot_bytes as u64;
+            node.lock_replica().record_snapshot_bytes(staged.slots().len(), byte_count);
             node.staged_snapshots.lock().insert(self.id, staged);
             Ok(())
         });

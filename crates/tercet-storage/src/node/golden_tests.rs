@@ -4,5 +4,5 @@ use super::recovery::Identity;
 
 #[test]
 fn golden_disk_identity() {
-    Golden::default().add_stored::<Identity>("identity").check_file("disk-identity");
+    Golden::default().add_message::<Identity>("identity").check_file("disk-identity");
 }

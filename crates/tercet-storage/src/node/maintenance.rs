@@ -53,12 +53,13 @@ impl<F: FileSystem> StorageNode<F> {
         let mut state = self.maintenance.lock();
         self.reclaim_space(&mut state, disk_space != DiskSpace::Available, now);
         let identity = &mut state.identity;
-        if identity.boots != boots {
-            let mut changed = identity.clone();
-            changed.boots = boots;
+        let mut changed = identity.clone();
+        changed.boots = boots;
+        changed.may_replace_absent_node &= !is_verified;
+        if *identity != changed {
             changed.save(&self.fs)?;
-            *identity = changed;
-            if !identity.boots.has_stale_slots() {
+            let previous = std::mem::replace(identity, changed);
+            if previous.boots != identity.boots && !identity.boots.has_stale_slots() {
                 tracing::info!("every slot is rebuilt");
                 if let Err(error) = remove_quarantined_files(&self.fs) {
                     tracing::warn!(%error, "cannot remove the quarantined files");
@@ -110,6 +111,7 @@ impl<F: FileSystem> StorageNode<F> {
         let mut status = self.status.lock();
         status.disk_used_bytes = statistics.wal_bytes + statistics.run_bytes;
         status.disk_total_bytes = status.disk_used_bytes.saturating_add(space.available_bytes);
+        status.disk_capacity_bytes = status.disk_used_bytes.saturating_add(space.surplus_bytes);
         drop(status);
         let disk_space = match is_full {
             true if space.is_exhausted => DiskSpace::Exhausted,
@@ -170,6 +172,22 @@ mod tests {
             let has_segment = disk.mount().open("wal-000000000000").is_ok();
             assert_eq!(has_segment, is_kept, "{free_percent}% free after {elapsed_seconds} s");
         }
+    }
+
+    /// `TercetDiskAlmostFull` fires at 80% of the capacity.
+    #[test]
+    fn capacity_is_the_size_at_which_the_disk_counts_as_full() {
+        let start_node = |max_disk_usage_bytes| {
+            let engine = EngineConfig { max_disk_usage_bytes, ..EngineConfig::default() };
+            let options = NodeOptions { engine, ..NodeOptions::default() };
+            let mut disk = RecoveredDisk::open(SimulatedDisk::new(0).mount(), options, 0).unwrap();
+            disk.start_boot(ClusterId(1), None).unwrap();
+            StorageNode::start(disk, NodeId(1), &Topology::default(), Time(0)).0
+        };
+        let status = start_node(1 << 30).get_status();
+        let limit_bytes = (1 << 30) - (status.disk_capacity_bytes - status.disk_used_bytes);
+        assert!(!start_node(limit_bytes).lock_replica().is_disk_full());
+        assert!(start_node(limit_bytes - 1).lock_replica().is_disk_full());
     }
 
     #[test]

@@ -15,6 +15,7 @@ mod recovery;
 #[cfg(test)]
 mod recovery_tests;
 mod response_writer;
+mod snapshot_sender;
 mod spare_file;
 mod unarchived_wal;
 mod verified_scan;
@@ -44,6 +45,7 @@ use tercet_log::replica::{
     ReplicaRole, ReplicaStatus, SilentOwners,
 };
 use tercet_log::{HostId, NodeId, SlotRange, Time};
+use tercet_wire::ClusterVersion;
 pub use verified_scan::PeerReader;
 pub use volatile_mark::{MarkStore, VolatileMark};
 
@@ -53,6 +55,9 @@ use self::maintenance::MaintenanceState;
 use self::reader_wal::ReaderWal;
 use self::unarchived_wal::UnarchivedWal;
 use self::volatile_mark::MarkRecorder;
+
+/// From this version on, storage nodes answer `ReadOperation::ReadSnapshots`.
+const SNAPSHOT_BLOCKS_VERSION: ClusterVersion = ClusterVersion(6);
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -87,6 +92,8 @@ pub struct NodeStatus {
     pub replica: ReplicaStatus,
     pub disk_used_bytes: u64,
     pub disk_total_bytes: u64,
+    /// The `disk_used_bytes` at which the disk counts as full.
+    pub disk_capacity_bytes: u64,
     pub digest_mismatch_count: u64,
 }
 
@@ -225,6 +232,7 @@ impl<F: FileSystem> StorageNode<F> {
         if replica.check_boot_count(topology.get_min_boot_count(self.id)).is_err() {
             return;
         }
+        replica.set_snapshot_blocks(topology.get_cluster_version() >= SNAPSHOT_BLOCKS_VERSION);
         replica.set_lost_nodes(lost_nodes.map(|(&id, _)| id).collect());
         replica.handle_topology(&hostings, down_nodes, now);
     }

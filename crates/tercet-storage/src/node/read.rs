@@ -93,6 +93,9 @@ impl<F: FileSystem> StorageNode<F> {
                 let result = scan.and_then(|scan| {
                     let scan = ScanRequest { max_lsn: find_max_lsn(operation, target), ..scan };
                     let result = match *operation {
+                        ReadOperation::ReadSnapshots { .. } => {
+                            return self.send_uncompared_snapshot(scan, &mut scanner, &mut writer);
+                        }
                         ReadOperation::ListLargeKeys { min_key_bytes, .. } => scanner
                             .list_large_keys(scan, min_key_bytes, &mut |item| {
                                 writer.add_item(item)
@@ -124,7 +127,8 @@ impl<F: FileSystem> StorageNode<F> {
                 let select = |&(target, range)| (target, select_range(range, max_key_bytes));
                 read_slots(targets.iter().map(select).collect());
             }
-            ReadOperation::ListLargeKeys { ref targets, .. } => {
+            ReadOperation::ListLargeKeys { ref targets, .. }
+            | ReadOperation::ReadSnapshots { ref targets } => {
                 read_slots(targets.iter().map(|&target| (target, ReadSelection::ALL)).collect())
             }
             ReadOperation::ReadDigests { ref positions, ref selection } => {

@@ -41,6 +41,8 @@ pub(super) struct Identity {
     pub boots: BootHistory,
     /// Set while files are being quarantined, so that a crash cannot leave a subset in use.
     is_quarantining: bool,
+    /// See [`RecoveredDisk::require_all_replicas`]. Set until every slot is verified.
+    pub may_replace_absent_node: bool,
 }
 
 impl Identity {
@@ -50,7 +52,7 @@ impl Identity {
                 tracing::error!(%error, "the disk's identity is lost; registering as a new node");
                 Ok(None)
             }
-            result => Ok(result?.and_then(|contents| postcard::from_bytes(&contents).ok())),
+            result => Ok(result?.and_then(|contents| tercet_wire::decode_message(&contents).ok())),
         }
     }
 
@@ -113,7 +115,9 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
             disk: identity.boots.get_recovered_mark(writer.wal_position()),
             witness_position: writer.get_witness_log().get_position(),
         };
-        let marks = MarkRecorder::new(options.mark_store.clone(), identity.disk_uuid, recovered);
+        let mut marks =
+            MarkRecorder::new(options.mark_store.clone(), identity.disk_uuid, recovered);
+        marks.is_trust_refused = identity.may_replace_absent_node;
         Ok(Self { fs, options, identity, engine, writer, marks, has_found_damage })
     }
 
@@ -160,9 +164,13 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
 
     /// Makes each slot's next claim need all three replicas. A recovery can make this node a replica
     /// in place of an absent one, whose records it lacks.
-    pub fn require_all_replicas(&mut self) {
+    pub fn require_all_replicas(&mut self) -> Result<()> {
         self.marks.clear_mark();
         self.marks.is_trust_refused = true;
+        if std::mem::replace(&mut self.identity.may_replace_absent_node, true) {
+            return Ok(());
+        }
+        self.identity.save(&self.fs)
     }
 
     /// `incarnation` is random for each call.
@@ -208,10 +216,16 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
         let disk = boots.start_mark();
         self.identity.cluster_id = Some(cluster_id);
         self.identity.save(&self.fs)?;
-        if disk.boot_count == 1 || self.options.trusts_disk || self.options.accepts_data_loss {
+        let is_trusted = self.options.trusts_disk && !self.marks.is_trust_refused;
+        if disk.boot_count == 1 || is_trusted || self.options.accepts_data_loss {
             self.marks.confirm_disk();
         }
-        if !self.marks.is_disk_current() {
+        if self.marks.is_trust_refused && !self.marks.is_disk_current() {
+            tracing::warn!(
+                "after `tercet recover-replicas`, this disk can lack records although it is current; \
+                 its slots need all three replicas, whatever --trust-disk says"
+            );
+        } else if !self.marks.is_disk_current() {
             tracing::info!(
                 "no mark in memory shows that the disk is current; a slot without a running owner \
                  needs all three replicas, or `tercet trust-disks`"

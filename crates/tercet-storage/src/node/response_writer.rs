@@ -65,9 +65,9 @@ impl<'a> ResponseWriter<'a> {
 pub(super) fn measure_item(item: &ReadItem) -> usize {
     ITEM_OVERHEAD_BYTES
         + match item {
-            ReadItem::Effects { effects: bytes, .. } | ReadItem::LargeKey { key: bytes, .. } => {
-                bytes.len()
-            }
+            ReadItem::Effects { effects: bytes, .. }
+            | ReadItem::Blocks { blocks: bytes, .. }
+            | ReadItem::LargeKey { key: bytes, .. } => bytes.len(),
             ReadItem::Records(batch) => batch.0.len(),
             ReadItem::HotKeys(list) => size_of_val(&list.hash_prefixes[..]),
             _ => 0,

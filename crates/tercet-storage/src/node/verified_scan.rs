@@ -23,6 +23,7 @@ use tercet_log::{HashRange, LogPosition, NodeId, Slot};
 use super::StorageNode;
 use super::read::send_snapshot;
 use super::response_writer::{ResponseWriter, convert_error};
+use super::snapshot_sender::send_item;
 
 /// The most slots in one request to a peer. A flush can outdate the positions of the later ones.
 const MAX_BATCH_SLOT_COUNT: usize = 256;
@@ -299,6 +300,8 @@ pub(super) enum Purpose<'a> {
     Load(&'a ReadOperation),
     /// A backup or a new replica outlasts this replica, so its keys are always compared.
     Copy,
+    /// The same, as blocks.
+    Snapshot,
     /// The keys are discarded, so they are not read without a peer.
     Confirmation,
 }
@@ -308,6 +311,7 @@ impl<'a> Purpose<'a> {
         let has_no_owner = |target: &ReadTarget| target.owner_epoch.is_none();
         match operation {
             ReadOperation::Scan { targets, .. } if targets.iter().any(has_no_owner) => Self::Copy,
+            ReadOperation::ReadSnapshots { .. } => Self::Snapshot,
             _ => Self::Load(operation),
         }
     }
@@ -416,24 +420,30 @@ impl<F: FileSystem> StorageNode<F> {
         if purpose == Purpose::Confirmation && verifier.candidates.is_empty() {
             return Err(ReadError::Unreadable);
         }
-        let (mut digester, mut result) =
-            (ItemDigester::new(self.hasher, verifier.selection), Ok(()));
+        let mut digester = ItemDigester::new(self.hasher, verifier.selection);
         let state = snapshot.get_compared_state();
-        let scan_result = scanner.scan_snapshot(snapshot, scan, &mut |item| {
+        let mut confirm_item = |item| {
             let is_end = matches!(item, ReadItem::SnapshotEnd { .. });
-            let Ok(items) = verifier.confirm_item(&mut digester, item) else {
-                result = Err(ReadError::Unreadable);
-                return ControlFlow::Break(());
-            };
-            if is_end
-                && *verifier.selection == ReadSelection::ALL
-                && !verifier.candidates.is_empty()
-            {
+            let items = verifier.confirm_item(&mut digester, item);
+            let items = items.map_err(|_| ReadError::Unreadable)?;
+            let is_compared = !verifier.candidates.is_empty();
+            if is_end && is_compared && *verifier.selection == ReadSelection::ALL {
                 self.engine.confirm_slot(state);
             }
-            items.into_iter().try_for_each(|item| writer.add_item(item))
+            Ok((items, is_compared))
+        };
+        let mut encoder = self.engine.create_block_encoder(scan.slot);
+        let mut result = Ok(ControlFlow::Continue(()));
+        let scan_result = scanner.scan_snapshot(snapshot, scan, &mut |item| {
+            result = if purpose == Purpose::Snapshot {
+                send_item(&mut encoder, item, |item| Ok(confirm_item(item)?.1), writer)
+            } else {
+                let items = confirm_item(item).map(|(items, _)| items.into_iter());
+                items.map(|mut items| items.try_for_each(|item| writer.add_item(item)))
+            };
+            result.unwrap_or(ControlFlow::Break(()))
         });
-        scan_result.map_err(|error| writer.handle_error(error)).and(result)
+        scan_result.map_err(|error| writer.handle_error(error)).and(result).map(drop)
     }
 
     /// Answers `ReadDigests` for one slot, also if it is disputed.

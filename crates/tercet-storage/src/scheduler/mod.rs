@@ -67,8 +67,10 @@ pub enum Flow {
     Keys(ReadClass),
     /// Whole slots for a compute node or a backup.
     Scan(ReadClass),
-    /// Log records for another node, and snapshots for a peer.
+    /// Log records for another node, and snapshots that a commit waits for.
     Read(ReadClass),
+    /// Any other snapshot for a peer, or the digests that confirm one.
+    Snapshot,
     /// What this node copies from its peers.
     CatchUp,
     /// Flushes and compaction.
@@ -76,10 +78,12 @@ pub enum Flow {
     /// Compaction while the garbage exceeds its budget.
     LaggingCompaction,
     Scrub,
+    /// The comparison that ends the second read of each fetch, after a restart.
+    Confirmation,
 }
 
 impl Flow {
-    pub const COUNT: usize = 16;
+    pub const COUNT: usize = 18;
     const PRIORITY_COUNT: usize = 8;
 
     /// The result is less than [`Self::COUNT`].
@@ -92,14 +96,16 @@ impl Flow {
             Self::Compaction => 13,
             Self::LaggingCompaction => 14,
             Self::Scrub => 15,
+            Self::Confirmation => 16,
+            Self::Snapshot => 17,
         }
     }
 
     fn get_class(self) -> ReadClass {
         match self {
             Self::Keys(class) | Self::Scan(class) | Self::Read(class) => class,
-            Self::CatchUp | Self::LaggingCompaction => ReadClass::Planned,
-            Self::Compaction | Self::Scrub => ReadClass::Maintenance,
+            Self::Snapshot | Self::CatchUp | Self::LaggingCompaction => ReadClass::Planned,
+            Self::Compaction | Self::Scrub | Self::Confirmation => ReadClass::Maintenance,
         }
     }
 
@@ -249,7 +255,7 @@ impl DiskScheduler {
         }
         let floor = match flow {
             Flow::LaggingCompaction => f64::INFINITY,
-            Flow::Read(_) => self.append_rate * COPY_RATE_FACTOR,
+            Flow::Read(_) | Flow::Snapshot => self.append_rate * COPY_RATE_FACTOR,
             Flow::Compaction => self.append_rate * COMPACTION_RATE_FACTOR,
             _ => 0.0,
         };
@@ -272,9 +278,12 @@ impl DiskScheduler {
                 ReadClass::Maintenance => (copy_rate / 2.0, f64::INFINITY),
             },
             Flow::CatchUp => (copy_rate, self.limits.catch_up),
+            // A source sends about half of what it reads, and compares the rest for the other source.
+            Flow::Snapshot => (copy_rate, 2.0 * self.limits.catch_up),
             Flow::Compaction => (compaction_rate, background_rate),
             Flow::LaggingCompaction => (f64::INFINITY, 2.0 * background_rate),
             Flow::Scrub => (MEGABYTE, self.limits.scrub),
+            Flow::Confirmation => (MEGABYTE, self.limits.catch_up),
         };
         (floor.min(limit), limit)
     }
@@ -311,7 +320,8 @@ impl DiskScheduler {
         let operation_count = byte_count.div_ceil(MAX_OPERATION_BYTES);
         self.operation_limit.record_operations(operation_count);
         self.charge_operations(operation_count, now);
-        self.spare_rate.record_transfer(byte_count, !floor_wait.is_zero());
+        let is_copy = matches!(flow, Flow::Snapshot | Flow::CatchUp);
+        self.spare_rate.record_transfer(byte_count, !floor_wait.is_zero(), is_copy);
         None
     }
 }

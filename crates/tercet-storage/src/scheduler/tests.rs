@@ -72,8 +72,16 @@ fn iterate_ticks(seconds: u64) -> impl Iterator<Item = Time> {
 
 /// Runs each of `flows` as a thread, for 20 s. Returns their rates in MB/s and the mean latency of
 /// the WAL writes in ms. The flows start after 1 s.
-fn run_flows(mut disk: DiskModel, has_writes: bool, flows: &[Flow]) -> (Vec<f64>, f64) {
-    let mut scheduler = create_scheduler();
+fn run_flows(disk: DiskModel, has_writes: bool, flows: &[Flow]) -> (Vec<f64>, f64) {
+    run_scheduler(create_scheduler(), disk, has_writes, flows)
+}
+
+fn run_scheduler(
+    mut scheduler: DiskScheduler,
+    mut disk: DiskModel,
+    has_writes: bool,
+    flows: &[Flow],
+) -> (Vec<f64>, f64) {
     let mut threads = vec![(Time(1_000_000_000), 0.0); flows.len()];
     let (mut write_time, mut latencies) = (Time(0), Vec::new());
     let mut random = ChaCha8Rng::seed_from_u64(1);
@@ -126,6 +134,24 @@ fn scans_rarely_exhaust_a_token_bucket() {
     let rate: f64 = rates.iter().sum();
     println!("{rate:.0} MB/s; {latency:.2} ms, normally {normal_latency:.2}");
     assert!(rate > 200.0 && latency < 1.25 * normal_latency, "{rate} MB/s, {latency} ms");
+}
+
+#[test]
+fn snapshots_get_more_of_a_busy_disk_than_scans_but_stall_no_token_bucket() {
+    let measure_flow = |disk, flow| {
+        let mut scheduler = create_scheduler();
+        scheduler.limits.catch_up = 1e9;
+        let (rates, latency) = run_scheduler(scheduler, disk, true, &[flow; 16]);
+        let ratio = latency / run_flows(disk, true, &[]).1;
+        println!("{flow:?}: {:.0} MB/s, {ratio:.2} times the latency", rates.iter().sum::<f64>());
+        (rates.iter().sum::<f64>(), ratio)
+    };
+    let (rate, ratio) = measure_flow(SLOW_DISK, Flow::Snapshot);
+    assert!(rate > measure_flow(SLOW_DISK, Flow::Scan(ReadClass::Planned)).0 && ratio < 2.0);
+    let refill_period = Some(Duration::from_millis(100));
+    let disk = DiskModel { bytes_per_second: 2e9, refill_period, ..SLOW_DISK };
+    let (rate, ratio) = measure_flow(disk, Flow::Snapshot);
+    assert!(rate > 200.0 && ratio < 1.25);
 }
 
 #[test]

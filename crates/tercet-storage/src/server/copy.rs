@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use tercet_engine::EngineError;
 use tercet_engine::fs::LocalFileSystem;
-use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadRequest, ReadResponse};
+use tercet_log::message::{ReadClass, ReadItem, ReadRequest, ReadResponse};
 use tercet_log::{NodeId, Record};
 use tercet_net::clock::read_wall_clock_ms;
 use tercet_net::{Connection, Service};
@@ -198,7 +198,7 @@ impl CopyPacer<'_> {
 
     async fn pace_copy(&mut self, byte_count: usize) {
         let Self { server, request, .. } = *self;
-        if !matches!(request.operation, ReadOperation::Scan { .. }) {
+        if request.operation.get_scan_targets().is_none() {
             server.append.request_batch();
             server.throttle_copy(byte_count).await;
             self.queued_bytes += byte_count;

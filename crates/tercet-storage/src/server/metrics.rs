@@ -55,6 +55,7 @@ impl Metrics {
             | ReadOperation::ReadRangeDigests { .. }
             | ReadOperation::ReadDigests { .. } => return,
             ReadOperation::Scan { .. }
+            | ReadOperation::ReadSnapshots { .. }
             | ReadOperation::ScanRanges { .. }
             | ReadOperation::ListLargeKeys { .. } => self.scans.inc(),
             ReadOperation::ReadLog { .. }
@@ -169,7 +170,7 @@ impl Collector for NodeCollector {
             ("index_bytes", "Memory of the run files' indexes", engine.index_bytes),
             ("removed_bytes", "Space of removed files that is not free yet", server.background.release_queue.get_queued_bytes()),
             ("run_files", "Number of run files", engine.run_file_count),
-            ("disk_capacity_bytes", "Size to which the data can grow", status.disk_total_bytes),
+            ("disk_capacity_bytes", "Size of the data at which the disk counts as full", status.disk_capacity_bytes),
             ("disk_full", "1 if the disk counts as full", is_disk_full.into()),
             ("blocked_io", "1 if a disk operation has been blocked for 10 s", server.disk.has_blocked_io().into()),
         ];

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tercet_engine::Pacer;
 use tercet_engine::fs::count_slow_reads;
 use tercet_log::message::{
-    ReadClass, ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse,
+    ReadClass, ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadSelection,
 };
 use tercet_net::clock::read_wall_clock_ms;
 use tercet_net::{Connection, Receiver, Sender, Service};
@@ -104,7 +104,7 @@ async fn receive_requests(
 /// A peer that repairs a slot needs a snapshot with its newest record. Under continuous writes, that
 /// one is uncommitted at each attempt.
 fn wait_for_commits(server: &Server, operation: &ReadOperation) {
-    let ReadOperation::Scan { targets, .. } = operation else { return };
+    let Some(targets) = operation.get_scan_targets() else { return };
     let deadline = Instant::now() + MAX_COMMIT_WAIT;
     for target in targets {
         while server.node.lock_replica().is_commit_expected(target) && Instant::now() < deadline {
@@ -138,8 +138,15 @@ fn refuse_disputed_logs(
 /// Returns the kind of flow, which takes a class.
 fn select_flow(service: Service, operation: &ReadOperation) -> fn(ReadClass) -> Flow {
     match operation {
+        _ if service == Service::Copy && operation.get_scan_targets().is_some() => {
+            |class| if class == ReadClass::Planned { Flow::Snapshot } else { Flow::Read(class) }
+        }
         _ if service == Service::Copy => Flow::Read,
         ReadOperation::Scan { .. } => Flow::Scan,
+        // Compute nodes limit the size of the keys in their scans.
+        ReadOperation::ReadDigests { selection, .. } if *selection == ReadSelection::ALL => {
+            |class| if class == ReadClass::Planned { Flow::Snapshot } else { Flow::Scan(class) }
+        }
         ReadOperation::ReadDigests { selection, .. } if selection.key.is_none() => Flow::Scan,
         ReadOperation::Fetch { .. }
         | ReadOperation::ListLargeKeys { .. }
@@ -251,6 +258,7 @@ async fn send_responses(
 fn get_large_payload(item: &ReadItem) -> Option<&[u8]> {
     let payload: &[u8] = match item {
         ReadItem::Effects { effects, .. } => effects,
+        ReadItem::Blocks { blocks, .. } => blocks,
         ReadItem::Records(batch) => &batch.0,
         _ => return None,
     };

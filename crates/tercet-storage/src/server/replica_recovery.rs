@@ -29,7 +29,7 @@ pub(super) async fn wait_for_valid_topology(
                 Ok(()) => return Ok(topology),
             }
         };
-        disk.require_all_replicas();
+        disk.require_all_replicas()?;
         let inventory = disk.build_inventory().encode();
         let entry = topology.metadata.get(&key);
         if entry.is_some_and(|entry| entry.value == inventory) {

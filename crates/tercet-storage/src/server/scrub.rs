@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tercet_engine::Pacer;
 use tercet_log::message::ReadClass;
 use tercet_log::{NodeId, REPLICA_COUNT, Slot};
@@ -26,39 +27,49 @@ pub(super) const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Slots of this size in all are confirmed by one request. The peer does not wait long for the
 /// later ones to be read here, and has not flushed past their positions.
 const CONFIRMATION_BATCH_BYTES: u64 = 4 << 20;
+/// One thread has one read in flight, and waits for its peer between two batches.
+const CONFIRMATION_THREAD_COUNT: usize = 6;
 
-fn create_pacer(server: &Server) -> Pacer {
+fn create_pacer(server: &Server, flow: Flow) -> Pacer {
     let disk = server.disk.clone();
     Pacer::from_delay(move |byte_count| {
-        disk.pace_transfer(Flow::Scrub, byte_count);
-        disk.pace_read_while(Flow::Scrub, byte_count, || true);
+        disk.pace_transfer(flow, byte_count);
+        disk.pace_read_while(flow, byte_count, || true);
     })
 }
 
 pub(super) fn confirm_slots(server: &Server) {
-    let _context = server.read_runtime.enter();
-    let pacer = create_pacer(server);
-    let mut slots = server.node.engine().list_unconfirmed_slots().into_iter().peekable();
-    while slots.peek().is_some() {
-        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+    let slots = server.node.engine().list_unconfirmed_slots();
+    let thread_count = CONFIRMATION_THREAD_COUNT.min(slots.len());
+    let slots = Mutex::new(slots.into_iter().peekable());
+    let take_batch = || {
+        let (mut slots, mut batch, mut batch_bytes) = (slots.lock(), Vec::new(), 0);
         while let Some((slot, byte_count)) =
             slots.next_if(|_| batch_bytes < CONFIRMATION_BATCH_BYTES)
         {
             batch.push(slot);
             batch_bytes += byte_count;
         }
-        let mut peers = PeerStreams::new(server, ReadClass::Maintenance, pacer.clone());
-        server.node.confirm_slots(&batch, pacer.clone(), &mut peers);
-    }
+        (!batch.is_empty()).then_some(batch)
+    };
+    let confirm_batches = || {
+        let _context = server.read_runtime.enter();
+        let pacer = create_pacer(server, Flow::Confirmation);
+        while let Some(batch) = take_batch() {
+            let mut peers = PeerStreams::new(server, ReadClass::Maintenance, pacer.clone());
+            server.node.confirm_slots(&batch, pacer.clone(), &mut peers);
+        }
+    };
+    std::thread::scope(|scope| (0..thread_count).for_each(|_| _ = scope.spawn(confirm_batches)));
 }
 
 pub(super) fn compute_digest(server: &Server, slot: Slot) -> Option<SlotDigest> {
-    server.node.compute_digest(slot, create_pacer(server))
+    server.node.compute_digest(slot, create_pacer(server, Flow::Scrub))
 }
 
 /// Corrupt blocks are repaired through maintenance. Each node repairs only its own differing slots.
 pub(super) fn run_pass(server: &Server) -> tercet_engine::Result<()> {
-    let engine = server.node.engine().with_step_pacer(create_pacer(server));
+    let engine = server.node.engine().with_step_pacer(create_pacer(server, Flow::Scrub));
     while engine.run_scrub_step()? {}
 
     let mut mismatch_count = 0;

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use tercet_cluster::status::NodeState;
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_for_value, wait_until};
 
 use crate::recovery::get_database_path;
@@ -76,8 +77,8 @@ fn keys_survive_a_topology_from_before_their_replicas_moved() {
     wait_until_healthy(&cluster);
 }
 
-#[test]
-fn recovers_replicas_without_one_storage_node() {
+/// The first old node takes the place of the first new one, whose records it lacks.
+fn recover_without_one_storage_node() -> (Cluster, Vec<NodeIndex>, [NodeIndex; 3]) {
     let (mut cluster, old_nodes, new_nodes) = lose_scale_out();
     let arguments = ["recover-replicas", "--storage-node-count=5", "--controller-timeout=60s"];
     let mut command = cluster.build_command(&arguments).spawn().unwrap();
@@ -86,6 +87,44 @@ fn recovers_replicas_without_one_storage_node() {
     let exit_status =
         wait_for_value("the command exits", DEFAULT_TIMEOUT, || command.try_wait().unwrap());
     assert!(exit_status.success());
+    (cluster, old_nodes, new_nodes)
+}
+
+#[test]
+fn recovered_replica_is_not_trusted_after_another_restart() {
+    let (mut cluster, old_nodes, new_nodes) = recover_without_one_storage_node();
+    // The absent node and this one may be the only two with the last write.
+    cluster.kill(new_nodes[1]);
+    cluster.node_mut(old_nodes[0]).argv.push("--trust-disk".to_owned());
+    let restarted_nodes = [old_nodes[0], new_nodes[2]];
+    restarted_nodes.iter().for_each(|&node| cluster.restart(node));
+    let status = wait_for_status(&cluster, "the restarted nodes wait for their peer", |status| {
+        let find_node = |index| {
+            status.storage_nodes.iter().find(|node| node.address == cluster.node(index).address)
+        };
+        find_node(new_nodes[1]).is_some_and(|node| node.state == NodeState::Down)
+            && (restarted_nodes.iter())
+                .all(|&node| find_node(node).is_some_and(|node| node.is_disk_unconfirmed))
+    });
+    assert!(status.storage_nodes.iter().all(|node| node.boot_id.is_none()), "{status:?}");
+
+    cluster.restart(new_nodes[1]);
+    cluster.restart(cluster.find_nodes(Role::Compute)[0]);
+    increment_keys(&cluster, 3);
+    wait_until_healthy(&cluster);
+    let address = cluster.node(new_nodes[2]).address.clone();
+    wait_for_status(&cluster, "the node is verified", |status| {
+        status.storage_nodes.iter().any(|node| node.address == address && !node.is_disk_unconfirmed)
+    });
+    cluster.restart(new_nodes[2]);
+    wait_for_status(&cluster, "the verified disk can be trusted again", |status| {
+        status.storage_nodes.iter().any(|node| node.address == address && node.boot_id.is_some())
+    });
+}
+
+#[test]
+fn recovers_replicas_without_one_storage_node() {
+    let (mut cluster, old_nodes, new_nodes) = recover_without_one_storage_node();
     cluster.restart(cluster.find_nodes(Role::Compute)[0]);
     increment_keys(&cluster, 3);
     wait_until_healthy(&cluster);

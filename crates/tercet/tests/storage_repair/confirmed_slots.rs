@@ -54,6 +54,20 @@ fn miss_needs_a_second_replica_only_until_a_restarted_one_is_confirmed() {
 }
 
 #[test]
+fn snapshot_that_two_replicas_agree_on_is_confirmed_at_once() {
+    let builder = configure_cluster().compute_nodes(1).env("TERCET_MAX_RETAINED_WAL", "0B");
+    let (mut cluster, [a, b, _]) = start_cluster(builder);
+    (1..=20).for_each(|generation| write_generation(&cluster, generation));
+    cluster.kill(a);
+    fs::remove_dir_all(get_data_directory(&cluster, a)).unwrap();
+    cluster.restart(a);
+    wait_for_metric(&cluster, a, "member_slots", tercet_resp::SLOT_COUNT.into());
+    assert!(read_metric(&cluster, a, "installed_snapshots_total") >= Some(TAG_COUNT));
+    assert_eq!(read_metric(&cluster, a, "unconfirmed_slots"), Some(0));
+    verify_rebuilt_node(&mut cluster, a, b, 20);
+}
+
+#[test]
 fn hot_keys_of_a_confirmed_slot_are_read_without_a_peer() {
     let (cluster, nodes) = start_cluster(configure_cluster().compute_nodes(1));
     let wire = WireClient::connect(&cluster);

@@ -286,6 +286,50 @@ fn slow_snapshot_does_not_hold_back_the_slots_beside_it() {
 }
 
 #[test]
+fn snapshots_are_requested_in_parallel_and_sized_by_earlier_answers() {
+    let (range, role, peers) = (SlotRange::new(0, 999), ReplicaRole::Learner, PEERS.to_vec());
+    let hosting = Hosting { range, role, peers, epoch: Epoch(1), incarnation: Incarnation(1) };
+    let mut replica =
+        Replica::new(NODE, ReplicaLimits::default(), BootHistory::default(), [], Time(0));
+    replica.set_snapshot_blocks(true);
+    replica.handle_topology(&[hosting], Vec::new(), Time(0));
+    let id = replica.poll_copy_requests(Time(0))[0].request_id;
+    for slot in range.iter() {
+        replica.handle_copy_item(id, ReadItem::Failed { slot, error: ReadError::TooOld }, Time(0));
+    }
+    replica.handle_copy_end(id, Vec::new(), Time(0));
+
+    let now = Time(0) + Duration::from_millis(10);
+    let poll_snapshot_requests = |replica: &mut Replica| {
+        let requests = replica.poll_copy_requests(now).into_iter();
+        Vec::from_iter(requests.filter_map(|request| match request.operation {
+            ReadOperation::ReadSnapshots { targets } => {
+                Some((request.request_id, request.storage_node, targets))
+            }
+            _ => None,
+        }))
+    };
+    let mut requests = poll_snapshot_requests(&mut replica);
+    let sizes = requests.iter().map(|(_, peer, targets)| (*peer, targets.len()));
+    assert_eq!(Vec::from_iter(sizes), PEERS.map(|peer| [(peer, 8); 4]).concat());
+    for (slot_bytes, expected_count) in [(1, 64), (16 << 20, 4), (1 << 30, 1), (1, 8)] {
+        let (id, _, targets) = requests.pop().unwrap();
+        let build_end = |target: &crate::message::ReadTarget| SnapshotEnd {
+            slot: target.slot,
+            lsn: 9,
+            history: build_history(&[(1, 1)]),
+        };
+        replica.record_snapshot_bytes(targets.len(), slot_bytes * targets.len() as u64);
+        replica.handle_copy_end(id, targets.iter().map(build_end).collect(), now);
+        requests = poll_snapshot_requests(&mut replica);
+        assert_eq!(
+            Vec::from_iter(requests.iter().map(|request| request.2.len())),
+            [expected_count]
+        );
+    }
+}
+
+#[test]
 fn records_are_requested_from_other_peer_when_no_snapshot_arrives() {
     for earlier_failure_count in 0..4 {
         let (mut harness, _) = Harness::with_records(2);
