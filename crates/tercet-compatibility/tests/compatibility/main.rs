@@ -11,6 +11,7 @@ mod game;
 mod json;
 mod ordered_writes;
 mod pipelines;
+mod replica_reads;
 mod scan;
 mod tools;
 mod trade;

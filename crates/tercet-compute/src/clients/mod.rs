@@ -259,6 +259,12 @@ impl Client {
         self.activity.has_watches.load(Relaxed)
     }
 
+    /// Libraries connect to every listed replica, also if they read only from primaries.
+    pub fn is_unused_follower_connection(&self) -> bool {
+        matches!(self.endpoints.role, EndpointRole::Follower(_))
+            && !self.find_last_command().is_some_and(|spec| spec.is_pure_read())
+    }
+
     pub fn find_last_command(&self) -> Option<&'static CommandSpec> {
         let index = self.activity.last_command.get().checked_sub(1)?;
         Some(get_all_commands()[index as usize])

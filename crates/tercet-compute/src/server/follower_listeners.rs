@@ -8,6 +8,9 @@ use crate::config::replace_port;
 use crate::node::Node;
 use crate::replica_endpoint::EndpointRole;
 
+/// Another process can take a free port before it is bound by its number.
+const MAX_BIND_COUNT: usize = 3;
+
 /// Passes each new socket to `accept_on`.
 pub(super) async fn open_follower_ports(
     node: &'static Node,
@@ -15,11 +18,16 @@ pub(super) async fn open_follower_ports(
 ) {
     let (own_id, mut reported_primaries) = (node.ownership.node_id, BTreeSet::new());
     let open_port = || {
-        // Binding fails for the ports that are open already.
-        let mut numbers = node.config.follower_ports.clone().unwrap_or(0..=0);
         let bind_port = |number| bind_socket(&replace_port(&node.config.node.listen, number)).ok();
-        let socket = numbers.find_map(bind_port)?;
-        let number = socket.local_addr().ok()?.port();
+        let (socket, number) = match node.config.follower_ports.clone() {
+            // Binding fails for the ports that are open already.
+            Some(mut numbers) => numbers.find_map(|number| Some((bind_port(number)?, number))),
+            // A socket that was bound to port 0 gets another port when an isolated node listens again.
+            None => (0..MAX_BIND_COUNT).find_map(|_| {
+                let number = bind_port(0)?.local_addr().ok()?.port();
+                Some((bind_port(number)?, number))
+            }),
+        }?;
         accept_on(socket, EndpointRole::Follower(number));
         Some(number)
     };

@@ -1,8 +1,13 @@
 //! How clients learn of read replicas.
 
+use std::time::Duration;
+
 use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, Value, wait_until};
 
 use crate::support::Client;
+
+/// Above the latency at which a replica is unlisted, and far below that of a takeover.
+const READ_DELAY: Duration = Duration::from_millis(50);
 
 #[test]
 fn each_follower_port_identifies_its_primary_and_its_zone() {
@@ -64,4 +69,58 @@ fn silent_follower_is_unlisted_with_its_takeover_and_listed_again_in_its_port_ra
     cluster.wait_for_read_replicas();
     let address = find_follower(&mut client).unwrap().address;
     assert!(ports.iter().any(|port| address.ends_with(&format!(":{port}"))), "{address}");
+}
+
+#[test]
+fn free_port_stays_the_same_when_an_isolated_node_listens_again() {
+    let cluster = Cluster::builder().read_replicas().start();
+    cluster.wait_for_read_replicas();
+    let address = cluster.find_follower_address("a");
+    let peers = [Role::Storage, Role::Controller].map(|role| cluster.find_nodes(role)).concat();
+    peers.iter().for_each(|&index| cluster.pause(index));
+    wait_until("the port closes", DEFAULT_TIMEOUT, || Connection::open(&address).is_err());
+    peers.iter().for_each(|&index| cluster.resume(index));
+    wait_until("the port opens", DEFAULT_TIMEOUT, || Connection::open(&address).is_ok());
+}
+
+#[test]
+fn storage_outage_closes_only_the_follower_connections_that_read() {
+    let cluster = Cluster::builder().read_replicas().start();
+    cluster.wait_for_read_replicas();
+    let [mut reader, mut idle_client] =
+        [(); 2].map(|()| Client::connect(&cluster.find_follower_address("a")));
+    idle_client.assert_replies("READONLY", "+OK");
+    reader.call("GET a");
+    let storage_nodes = &cluster.find_nodes(Role::Storage)[..2];
+    storage_nodes.iter().for_each(|&index| cluster.pause(index));
+    reader.assert_closed();
+    storage_nodes.iter().for_each(|&index| cluster.resume(index));
+    idle_client.wait_for_reply("PING", "PONG");
+}
+
+#[test]
+fn slow_follower_is_unlisted_and_redirects_its_clients() {
+    // On a loaded machine, a pause can last long enough for a takeover.
+    Cluster::builder().read_replicas().retry_until("a slow node stays up", |cluster| {
+        cluster.wait_for_read_replicas();
+        let (owner, follower) = (cluster.node(cluster.find_owner("a")), cluster.find_owner("b"));
+        let mut writer = Connection::open(&owner.address).unwrap();
+        let mut replicas = writer.list_replicas("a").into_iter();
+        let replica = replicas.find(|replica| replica.zone == cluster.node(follower).zone).unwrap();
+        let mut reader = Client::connect(&replica.address);
+        wait_until("the follower redirects", DEFAULT_TIMEOUT, || {
+            cluster.pause(follower);
+            reader.send("GET a");
+            writer.call(["SET", "a", "1"]);
+            std::thread::sleep(READ_DELAY);
+            cluster.resume(follower);
+            std::thread::sleep(READ_DELAY);
+            reader.receive().as_error().is_some_and(|error| error.starts_with("MOVED"))
+        });
+        wait_until("the owner unlists it", DEFAULT_TIMEOUT, || {
+            !writer.list_replicas("a").contains(&replica)
+        });
+        let controllers = cluster.find_nodes(Role::Controller);
+        !controllers.into_iter().any(|index| cluster.read_log(index).contains("is_down: true"))
+    });
 }
