@@ -57,6 +57,7 @@ impl ServerContext<'_> {
         let is_subcommand = spec.name.as_bytes().contains(&b'|');
         let operands = &arguments[1 + usize::from(is_subcommand)..];
         let copy_command = || OwnedCommand::new(spec, None, arguments);
+        self.session.check_primary(spec)?;
         self.record_side_effect(command, spec);
         match command {
             Auth => self.execute_auth(operands)?,

@@ -57,21 +57,24 @@ impl ResidencyManager {
         }
     }
 
-    /// Starts a fetch of `key`, unless it has one or there is no room for it. Call it on an event loop.
+    /// Starts a fetch of `key`, unless it has one. Returns false if there is no room for it. Call it on an
+    /// event loop.
     pub(crate) fn start_replica_fetch(
         self: &Arc<Self>,
         slot: Slot,
         follower: &Arc<Follower>,
         key: &[u8],
-    ) {
+    ) -> bool {
         let has_memory = self.get_memory_status().can_follow_key();
         let mut fetches = self.replica_fetches.0.lock();
-        if has_memory && fetches.len() < MAX_FETCH_COUNT && !fetches.contains_key(key) {
+        let has_room = has_memory && fetches.len() < MAX_FETCH_COUNT;
+        if has_room && !fetches.contains_key(key) {
             let key = Bytes::copy_from_slice(key);
             fetches.insert(key.clone(), Some(Vec::new()));
             drop(fetches);
             spawn_local(self.clone().run_replica_fetch(slot, follower.clone(), key));
         }
+        has_room
     }
 
     async fn run_replica_fetch(self: Arc<Self>, slot: Slot, follower: Arc<Follower>, key: Bytes) {

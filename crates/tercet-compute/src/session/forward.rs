@@ -15,7 +15,6 @@ use tercet_resp::{Protocol, RequestParser, encode_request};
 use super::forwarded_pipeline::ForwardedPipeline;
 use super::forwarded_scripts::{copy_source, has_digest, has_source};
 use super::refusals::is_exec;
-use super::replica_read::covers_primary;
 use super::reroute::Reroute;
 use super::{BatchEnd, Session, SessionState};
 use crate::acl::User;
@@ -246,7 +245,7 @@ impl SessionState {
             return self.take_transaction_pipeline(length, &[]);
         }
         let (node, topology) = (self.node, self.node.controller.get_topology());
-        if covers_primary(spec) {
+        let Some((_, first_slot, _)) = iter_requests(input).next() else {
             let primary = node.find_primary(self.client.endpoints.role);
             let ranges = topology.get_advertised_ranges();
             return match ranges.iter().find(|range| range.1 == primary) {
@@ -256,8 +255,7 @@ impl SessionState {
                 }
                 None => Decision::Redirect("the primary of this replica has no slots".into()),
             };
-        }
-        let (_, first_slot, _) = iter_requests(input).next().expect("the request has a slot");
+        };
         let reads =
             iter_requests(&input[..input.len().min(MAX_INLINE_COST)]).take(MAX_COMMAND_COUNT);
         let reads = reads.enumerate().map_while(|(index, (spec, slot, length))| {

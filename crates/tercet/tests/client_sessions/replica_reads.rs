@@ -65,6 +65,12 @@ fn follower_answers_commands_transactions_and_scripts_from_its_table() {
     shard.owner.assert_replies(&library, "'library'");
     shard.assert_local_replies("FCALL_RO read 1 a", "'1'");
 
+    let mut monitor = Client::connect(&shard.cluster.find_follower_address("a"));
+    monitor.assert_replies("MONITOR", "+OK");
+    shard.assert_local_replies("STRLEN a", "1");
+    while !format!("{:?}", monitor.receive()).contains("STRLEN") {}
+    monitor.close();
+
     for value in 2..50 {
         shard.owner.assert_replies("INCR a", &value.to_string());
         shard.follower.assert_replies("GET a", &format!("'{value}'"));
@@ -86,6 +92,7 @@ fn owner_answers_what_a_follower_cannot() {
         ("MULTI\nGET a\nPFCOUNT {a}p\nEXEC", "+OK | +QUEUED | +QUEUED | ['1', 2]"),
         ("EVAL_RO \"redis.call('GET', 'a') return #redis.call('TIME')\" 1 a", "2"),
         ("DBSIZE", "4"),
+        ("EVAL_RO \"return redis.call('GET', 'a')\" 0", "'1'"),
         ("KEYS a\nSCAN 0 MATCH a COUNT 100000", "['a'] | ['0', ['a']]"),
     ] {
         assert!(shard.check_forwarding(commands, expected), "{commands}");
@@ -97,6 +104,7 @@ fn owner_answers_what_a_follower_cannot() {
     for (commands, expected) in [
         ("SET a 2\nGET a", "-MOVED... | -MOVED..."),
         ("WATCH a", "-MOVED..."),
+        ("MULTI\nFLUSHALL\nEXEC", "+OK | +QUEUED | [-ERR a read replica cannot..."),
         ("XREAD BLOCK 0 STREAMS {a}x $", "-MOVED..."),
         ("CLIENT TRACKING ON\nGET a", "+OK | -MOVED..."),
         ("MULTI\nGET a\nINCR a\nEXEC", "+OK | +QUEUED | +QUEUED | -MOVED..."),
