@@ -8,6 +8,7 @@
 //! Receiving records never waits for a backlog to be applied: a follower that stops reading during a burst of
 //! writes finds its records folded, and must load everything again.
 
+mod fetched_keys;
 mod replay;
 mod serving;
 
@@ -22,7 +23,7 @@ use tercet_data::effect::{EffectClass, decode_effects};
 use tercet_data::{LoadedKey, LoadedSegment, Residency, SlotTable};
 use tercet_log::{LogPosition, Lsn, Record, RecordKind};
 
-use self::serving::FetchedPrefixes;
+use self::fetched_keys::FetchedKeys;
 pub use self::serving::{FollowedTables, FollowerFetch, LockError, TableGuard};
 use crate::ProbedIndex;
 use crate::memory::Reservation;
@@ -96,7 +97,7 @@ struct State {
     is_sparse: bool,
     /// These are followed even while they are absent or cold.
     large_keys: BTreeSet<Vec<u8>>,
-    fetched_prefixes: FetchedPrefixes,
+    fetched_keys: FetchedKeys,
 }
 
 pub struct Follower {
@@ -132,7 +133,7 @@ impl Follower {
             exact_lsn: 0,
             is_sparse,
             large_keys: BTreeSet::new(),
-            fetched_prefixes: FetchedPrefixes::default(),
+            fetched_keys: FetchedKeys::default(),
         };
         let inbox = Inbox { position, records: VecDeque::new(), barriers: Vec::new() };
         let (inbox, state) = (inbox.into(), Some(state).into());
@@ -254,8 +255,8 @@ impl Follower {
     /// Forgets the keys of a sparse table that are not large, were not fetched lately, and have none of
     /// the sorted `hot_prefixes`. Their effects are skipped from now on, so only a new snapshot brings one back.
     pub(crate) fn drop_cold_keys(&self, hot_prefixes: &[u32]) -> Result<(), Diverged> {
-        self.update_state(|State { table, is_sparse, large_keys, fetched_prefixes, .. }| {
-            let fetched_prefixes = fetched_prefixes.start_check();
+        self.update_state(|State { table, is_sparse, large_keys, fetched_keys, .. }| {
+            let fetched_prefixes = fetched_keys.start_check(hot_prefixes);
             self.has_fetched_keys.store(!fetched_prefixes.is_empty(), Relaxed);
             if *is_sparse {
                 let keys = table.select_known_keys(|prefix| {

@@ -3,7 +3,6 @@
 //! They wait only briefly for its lock, and neither apply a record nor free a key (I12).
 
 use std::cmp::Ordering;
-use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -23,33 +22,6 @@ use crate::{ProbedIndex, Progress};
 const LOCK_TIMEOUT: Duration = Duration::from_micros(200);
 /// About 30 µs, which a sleep and its wake-up would take too.
 const SPIN_COUNT: usize = 1500;
-/// A fetched key stays for this many checks of the hot keys, in which its owner can list it.
-const RETAINED_CHECK_COUNT: usize = 12;
-
-/// The hash prefixes of the keys that reads have fetched, for each recent check of the hot keys.
-#[derive(Default)]
-pub(super) struct FetchedPrefixes(VecDeque<Vec<u32>>);
-
-impl FetchedPrefixes {
-    fn add_prefix(&mut self, prefix: u32) {
-        match self.0.front_mut() {
-            Some(prefixes) => prefixes.push(prefix),
-            None => self.0.push_front(vec![prefix]),
-        }
-    }
-
-    /// Returns the sorted prefixes that this check must keep.
-    pub fn start_check(&mut self) -> Vec<u32> {
-        self.0.truncate(RETAINED_CHECK_COUNT);
-        let mut prefixes = Vec::from_iter(self.0.iter().flatten().copied());
-        prefixes.sort_unstable();
-        match prefixes.is_empty() {
-            true => self.0 = VecDeque::new(),
-            false => self.0.push_front(Vec::new()),
-        }
-        prefixes
-    }
-}
 
 /// The followed table of each slot. The scheduler keeps it current.
 pub struct FollowedTables(Box<[RwLock<Option<Arc<Follower>>>]>);
@@ -181,9 +153,7 @@ impl FollowerFetch {
         let Self { follower, barrier } = self;
         if let Some((loaded, lsn)) = fetched {
             if let Some(state) = &mut *follower.state.write() {
-                state
-                    .fetched_prefixes
-                    .add_prefix(get_hash_prefix(state.table.hasher().hash_key(key)));
+                state.fetched_keys.add_prefix(get_hash_prefix(state.table.hasher().hash_key(key)));
                 follower.has_fetched_keys.store(true, Relaxed);
             }
             let size_bytes = loaded.memory_bytes() as u64;

@@ -6,7 +6,9 @@
 mod prefetch;
 mod script;
 
-use tercet_commands::{CommandFlags, CommandResult, CommandSpec, Handler, MAX_INLINE_COST, ServerCommand};
+use tercet_commands::{
+    CommandFlags, CommandResult, CommandSpec, Handler, MAX_INLINE_COST, ServerCommand,
+};
 use tercet_log::{Slot, Time};
 use tercet_pipeline::{
     Host, REPLICA_FETCH_TIMEOUT, RETRY_INTERVAL, ReplicaObstacle, ReplicaReads, ReplicaStep,
@@ -85,7 +87,10 @@ impl SessionState {
     pub fn check_primary(&self, spec: &CommandSpec) -> CommandResult {
         if self.replica.is_some() && covers_primary(spec) && self.has_other_primary() {
             let name = spec.name;
-            return Err(format!("a read replica cannot execute '{name}' in a transaction or script").into());
+            return Err(format!(
+                "a read replica cannot execute '{name}' in a transaction or script"
+            )
+            .into());
         }
         Ok(())
     }
@@ -143,7 +148,6 @@ impl SessionState {
         let is_checked = self.metadata.generation == self.node.metadata.get_generation();
         is_checked.then_some(execution).ok_or(ReplicaObstacle::NeedsOwner)
     }
-
 }
 
 impl Batch {
