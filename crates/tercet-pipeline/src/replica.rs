@@ -9,11 +9,9 @@ use std::time::Duration;
 
 use tercet_log::Time;
 
-use crate::WaitReason;
-
 /// The owner answers a read that has waited this long for any reason.
-pub const REPLICA_READ_TIMEOUT: Duration = Duration::from_millis(100);
-/// The same for a fetch or a table's lock. The owner probably has the key in memory.
+const REPLICA_READ_TIMEOUT: Duration = Duration::from_millis(100);
+/// The same for a fetch. The owner probably has the key in memory.
 pub const REPLICA_FETCH_TIMEOUT: Duration = Duration::from_millis(20);
 /// How often a script starts over because its table has advanced.
 const MAX_RESTART_COUNT: u8 = 3;
@@ -21,9 +19,8 @@ const MAX_RESTART_COUNT: u8 = 3;
 /// Why a followed table has not answered a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReplicaObstacle {
-    /// The table is at no read index that is recent enough.
+    /// The table is locked, or is at no read index that is recent enough.
     NoIndex,
-    Locked,
     MissingKey,
     /// The table has changed between two commands of a script.
     Advanced,
@@ -37,7 +34,7 @@ pub enum ReplicaStep {
     RequestIndex(Time),
     /// Fetch the keys, and report their end to [`ReplicaReads::handle_fetch_end`].
     StartFetch,
-    Wait(WaitReason),
+    AwaitFetch,
     /// Dispatch the request again at once.
     Restart,
     Forward,
@@ -161,15 +158,12 @@ impl ReplicaReads {
         let step = match (obstacle, request.fetch) {
             _ if now >= request.start_time + REPLICA_READ_TIMEOUT => ReplicaStep::Forward,
             (NoIndex, _) => ReplicaStep::RequestIndex(request.index_time),
-            (Locked, _) if now < request.start_time + REPLICA_FETCH_TIMEOUT => {
-                ReplicaStep::Wait(WaitReason::SlotLock)
-            }
             (MissingKey, FetchState::NotStarted) => {
                 request.fetch = FetchState::Started(now);
                 ReplicaStep::StartFetch
             }
             (MissingKey, FetchState::Started(time)) if now < time + REPLICA_FETCH_TIMEOUT => {
-                ReplicaStep::Wait(WaitReason::Fetch)
+                ReplicaStep::AwaitFetch
             }
             (Advanced, _) if request.restart_count < MAX_RESTART_COUNT => {
                 request.restart_count += 1;
@@ -222,7 +216,7 @@ mod tests {
     #[test]
     fn every_obstacle_ends_in_forwarding() {
         for (obstacle, expected_ms) in
-            [(NoIndex, 100), (Locked, 20), (MissingKey, 20), (Advanced, 3), (NeedsOwner, 0)]
+            [(NoIndex, 100), (MissingKey, 20), (Advanced, 3), (NeedsOwner, 0)]
         {
             let mut reads = ReplicaReads::default();
             let actual_ms = (0..1000).find(|&milliseconds| {

@@ -29,7 +29,8 @@ pub(crate) struct ReplicaExecution<'a> {
 
 fn lock_table(follower: &Follower) -> Result<TableGuard<'_>, ReplicaObstacle> {
     follower.try_lock_table().map_err(|error| match error {
-        LockError::Busy => ReplicaObstacle::Locked,
+        // The next read index wakes the read once the lock is free.
+        LockError::Busy => ReplicaObstacle::NoIndex,
         LockError::Dropped => ReplicaObstacle::NeedsOwner,
     })
 }

@@ -11,8 +11,7 @@ use tercet_commands::{
 };
 use tercet_log::{Slot, Time};
 use tercet_pipeline::{
-    Host, REPLICA_FETCH_TIMEOUT, RETRY_INTERVAL, ReplicaObstacle, ReplicaReads, ReplicaStep,
-    SlotScope, WaitReason,
+    Host, REPLICA_FETCH_TIMEOUT, ReplicaObstacle, ReplicaReads, ReplicaStep, SlotScope, WaitReason,
 };
 use tercet_residency::Follower;
 
@@ -203,11 +202,11 @@ impl Batch {
             Err(obstacle) => obstacle,
         };
         let mut step = state.get_replica().reads.decide_step(obstacle, now);
-        if matches!(step, ReplicaStep::StartFetch | ReplicaStep::Wait(WaitReason::Fetch)) {
+        if matches!(step, ReplicaStep::StartFetch | ReplicaStep::AwaitFetch) {
             let may_start = step == ReplicaStep::StartFetch;
             step = match state.poll_replica_fetches((slot, &follower), (spec, arguments), may_start)
             {
-                ReplicaFetchStatus::Running => ReplicaStep::Wait(WaitReason::Fetch),
+                ReplicaFetchStatus::Running => ReplicaStep::AwaitFetch,
                 ReplicaFetchStatus::Idle => state.get_replica().reads.handle_fetch_end(read_time()),
                 ReplicaFetchStatus::Failed => ReplicaStep::Forward,
             };
@@ -226,12 +225,9 @@ impl Batch {
                 state.request_later_indexes(later_input);
                 return Some(Dispatch::Wait(WaitReason::ReadIndex));
             }
-            ReplicaStep::Wait(reason) => {
-                if reason == WaitReason::SlotLock {
-                    state.client.wake_after(RETRY_INTERVAL);
-                }
+            ReplicaStep::AwaitFetch => {
                 state.request_later_indexes(later_input);
-                return Some(Dispatch::Wait(reason));
+                return Some(Dispatch::Wait(WaitReason::Fetch));
             }
             _ => {}
         }
