@@ -3,10 +3,12 @@
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
-use tercet_loader::{ClientArgs, Connector};
+use tercet_loader::{ClientArgs, Connector, PartArgs};
 use tercet_net::NetworkConfig;
 
 #[derive(Clone, Debug, clap::Args)]
+#[command(mut_arg("slots", |flag| flag.conflicts_with_all(["source", "verify"])))]
+#[command(mut_arg("finish", |flag| flag.conflicts_with_all(["rdb", "source", "verify"])))]
 pub struct ImportArgs {
     /// RDB files to read, such as one from each source primary
     #[arg(long, value_name = "FILE", num_args = 1..)]
@@ -27,6 +29,9 @@ pub struct ImportArgs {
     /// Allow a cluster that has keys. Keys in each file, in order, replace those of the same name
     #[arg(long, conflicts_with_all = ["source", "verify"])]
     pub(crate) overwrite: bool,
+
+    #[command(flatten)]
+    pub(crate) part: PartArgs,
 
     /// File to write at the cut-over, from which `tercet export` can keep the source up to date
     #[arg(long, value_name = "FILE", conflicts_with_all = ["rdb", "verify"])]

@@ -13,9 +13,10 @@ use tercet_loader::{ClusterClient, quote_bytes};
 use tercet_migration::key_hashes::{KeyHashes, hash_key};
 use tercet_migration::rdb_input::{FileInput, MAX_CONCURRENT_FILES, read_files};
 use tercet_migration::{Libraries, print_line, run_with_progress};
+use tercet_resp::hash_slot;
 
 use crate::ImportArgs;
-use crate::session::Session;
+use crate::session::{SHARED_INPUT, Session, check_slot};
 use crate::source::snapshot::{check_snapshot, import_snapshot};
 
 /// Far more than the number of 64-bit hashes that can collide by chance.
@@ -42,8 +43,10 @@ async fn check_keys(
 /// Finds whatever would end the import of the files, and returns their function libraries.
 async fn check_files(args: &ImportArgs, client: &ClusterClient) -> Result<Libraries> {
     let expiry_time_ms = client.read_time_ms().await?;
+    let slots = Arc::new(args.part.list_slots());
+    let check_key = move |key: &[u8]| check_slot((*slots).as_ref(), hash_slot(key));
     if args.overwrite {
-        return check_keys(&args.rdb, expiry_time_ms, |_| Ok(())).await;
+        return check_keys(&args.rdb, expiry_time_ms, check_key).await;
     }
     // A pipe can be read only once.
     let paths = Vec::from_iter(args.rdb.iter().filter(|path| path.is_file()).cloned());
@@ -51,7 +54,7 @@ async fn check_files(args: &ImportArgs, client: &ClusterClient) -> Result<Librar
     let reader_hashes = hashes.clone();
     let add_key = move |key: &[u8]| {
         reader_hashes.add_key(key);
-        Ok(())
+        check_key(key)
     };
     let libraries = check_keys(&paths, expiry_time_ms, add_key).await?;
     let repeated_hashes = Arc::new(hashes.take_repeated_hashes(MAX_COMPARED_HASHES));
@@ -107,5 +110,17 @@ pub async fn import_files(args: &ImportArgs, client: ClusterClient) -> Result<()
         sink.key_count.load(Relaxed),
         start.elapsed().as_secs_f64()
     ));
+    if sink.slots.is_some() {
+        print_line(format_args!(
+            "The cluster is not ready until `tercet import --finish` succeeds."
+        ));
+    }
+    Ok(())
+}
+
+pub async fn finish_parts(client: &ClusterClient) -> Result<()> {
+    client.check_parts(SHARED_INPUT).await.context("the import is incomplete")?;
+    client.release_parts(SHARED_INPUT).await?;
+    print_line(format_args!("All slots are imported."));
     Ok(())
 }

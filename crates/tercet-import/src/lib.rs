@@ -36,12 +36,16 @@ pub fn run_import(args: ImportArgs) -> Result<()> {
 }
 
 async fn select_mode(args: &ImportArgs) -> Result<()> {
-    ensure!(!args.rdb.is_empty() || args.source.is_some(), "pass --rdb FILE or --source HOST:PORT");
+    let has_input = !args.rdb.is_empty() || args.source.is_some();
+    ensure!(has_input || args.part.finish, "pass --rdb FILE or --source HOST:PORT");
     for path in &args.rdb {
         std::fs::metadata(path).with_context(|| format!("cannot open {}", path.display()))?;
     }
     let (network, controller) = connect_to_cluster(&args.network).await?;
     let client = ClusterClient::new(controller.clone(), Connector::new(&args.client, &network)?);
+    if args.part.finish {
+        return files::finish_parts(&client).await;
+    }
     let verify = |peer| verify_peer(peer, client.clone(), Direction::Import, args.ttl_tolerance_ms);
     let Some(address) = &args.source else {
         if args.verify {

@@ -1,12 +1,13 @@
 //! What importing files and following a source have in common: the writers and their queue, the
 //! counters, and the end of a run.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use tercet_loader::{ClusterClient, Loader, LoaderConfig, WriteQueue};
 use tercet_migration::{Libraries, print_line};
@@ -16,6 +17,14 @@ use crate::ImportArgs;
 use crate::uncertain_keys::UncertainKeys;
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// Each part has files of its own, so the parts cannot be compared by their input.
+pub const SHARED_INPUT: &str = "RDB files";
+
+/// A key of another part is refused, because skipping it could lose it.
+pub fn check_slot(slots: Option<&BTreeSet<u16>>, slot: u16) -> Result<()> {
+    ensure!(slots.is_none_or(|slots| slots.contains(&slot)), "its slot {slot} is not in --slots");
+    Ok(())
+}
 
 /// Where reader threads put their results.
 pub struct Sink {
@@ -23,6 +32,8 @@ pub struct Sink {
     /// See [`Loader::get_guarded_client`].
     pub client: ClusterClient,
     pub uncertain_keys: UncertainKeys,
+    /// The value of `--slots`.
+    pub slots: Option<BTreeSet<u16>>,
     pub libraries: Mutex<Libraries>,
     /// Keys whose deadline is at most this are counted instead of written.
     pub expiry_time_ms: u64,
@@ -59,8 +70,12 @@ impl Session {
         } else {
             "import into an empty cluster, or pass --overwrite"
         };
+        let slots = args.part.list_slots();
         let config = LoaderConfig {
-            slots: (0..SLOT_COUNT).collect(),
+            slots: slots
+                .as_ref()
+                .map_or_else(|| (0..SLOT_COUNT).collect(), |slots| slots.iter().copied().collect()),
+            shared_input: slots.as_ref().map(|_| SHARED_INPUT.to_owned()),
             writer_count: args.writers.into(),
             queue_bytes: args.queue_size.as_u64() as usize,
             overwrites: args.overwrite,
@@ -75,6 +90,7 @@ impl Session {
             queue: loader.get_queue(),
             client: loader.get_guarded_client(),
             uncertain_keys: UncertainKeys::new(loader.get_unconfirmed_keys()),
+            slots,
             libraries: Mutex::default(),
             expiry_time_ms,
             key_count: AtomicU64::new(0),

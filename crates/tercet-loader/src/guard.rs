@@ -38,6 +38,16 @@ impl Guard {
         Pipeline::from_command(self.slot, &[b"SET", &key, &value, b"PX", ttl.as_bytes()])
     }
 
+    /// Replaces this run's guard by `value`, and reads the key.
+    pub fn encode_completion(self, value: &[u8]) -> Pipeline {
+        let (key, ttl) = (self.format_key(), GUARD_TTL_MS.to_string());
+        let arguments =
+            [b"SET", &key[..], value, b"IFEQ", &self.format_value(), b"PX", ttl.as_bytes()];
+        let mut pipeline = Pipeline::from_command(self.slot, &arguments);
+        pipeline.add_command(&[b"GET", &key]);
+        pipeline
+    }
+
     /// Leaves the guard of another run in place.
     pub fn encode_release(self) -> Pipeline {
         Pipeline::from_command(self.slot, &[b"DELIFEQ", &self.format_key(), &self.format_value()])
@@ -45,8 +55,12 @@ impl Guard {
 
     /// Fails permanently unless `value`, the reply to GET, names this run.
     pub fn check_value(self, value: &Value) -> Result<()> {
+        self.check_value_equals(value, &self.format_value())
+    }
+
+    pub fn check_value_equals(self, value: &Value, expected: &[u8]) -> Result<()> {
         ensure!(
-            value.as_bytes() == Some(&self.format_value()),
+            value.as_bytes() == Some(expected),
             "another import or restore has superseded this one, or slot {} was flushed",
             self.slot
         );

@@ -10,6 +10,7 @@ mod connection;
 mod guard;
 mod listing;
 mod loader;
+mod parts;
 mod pipeline;
 mod queue;
 mod replacement;
@@ -26,6 +27,7 @@ pub use cluster_client::{
 };
 pub use connection::{ClientArgs, Connection, Connector, Stream};
 pub use loader::{Loader, LoaderConfig};
+pub use parts::{PartArgs, parse_slots};
 pub use pipeline::Pipeline;
 pub use queue::{BATCH_BYTES, WriteQueue};
 pub use replacement::ReplacementWriter;

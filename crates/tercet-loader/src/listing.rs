@@ -2,7 +2,7 @@
 
 use std::io;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tercet_resp::{SLOT_COUNT, Value, find_slot_tag};
 
 use crate::guard::Guard;
@@ -32,8 +32,30 @@ impl ClusterClient {
         slots.iter().zip(replies).map(parse).collect()
     }
 
-    /// Fails with `advice` if the cluster has a key other than the guards of any run.
-    pub async fn check_empty(&self, advice: &str) -> Result<()> {
+    /// Returns the number of keys in `slots`, other than guards.
+    async fn count_slot_keys(&self, slots: &[u16]) -> Result<i64> {
+        let encode = |&slot: &u16| {
+            let mut pipeline = Pipeline::from_command(slot, &[b"MULTI"]);
+            pipeline.add_command(&[b"EXISTS", &Guard { slot, run_id: 0 }.format_key()]);
+            pipeline.add_command(&[b"CLUSTER", b"COUNTKEYSINSLOT", slot.to_string().as_bytes()]);
+            pipeline.add_command(&[b"EXEC"]);
+            pipeline
+        };
+        let replies = self.execute_pipelines(&Vec::from_iter(slots.iter().map(encode))).await?;
+        let parse = |(slot, replies): (&u16, Vec<Value>)| match replies[3].as_array() {
+            Some([Value::Integer(guard_count), Value::Integer(count)]) => Ok(count - guard_count),
+            _ => bail!("cannot count the keys of slot {slot}: {replies:?}"),
+        };
+        slots.iter().zip(replies).map(parse).sum()
+    }
+
+    /// Fails with `advice` if `slots`, or else the cluster, has a key other than the guards of any run.
+    pub async fn check_empty(&self, slots: Option<&[u16]>, advice: &str) -> Result<()> {
+        if let Some(slots) = slots {
+            let key_count = self.count_slot_keys(slots).await?;
+            ensure!(key_count == 0, "the selected slots have {key_count} keys; {advice}");
+            return Ok(());
+        }
         let mut retry = Retry::default();
         let key_count = loop {
             let encode = |slot| Guard { slot, run_id: 0 }.encode_query("EXISTS");

@@ -10,6 +10,7 @@ use tokio::task::JoinSet;
 
 use crate::clock::{read_import_clock, release_import_clock};
 use crate::guard::{GUARD_TTL_MS, Guard};
+use crate::parts::format_completion;
 use crate::writer::{Markers, SlotWriter, execute_all};
 use crate::{ClusterClient, Pipeline, StopSignals, UnconfirmedKeys, WriteQueue, quote_bytes};
 
@@ -18,6 +19,8 @@ const GUARD_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub struct LoaderConfig {
     /// The slots that may be written.
     pub slots: Vec<u16>,
+    /// Describes the input, if other processes write the other slots. See [`ClusterClient::check_parts`].
+    pub shared_input: Option<String>,
     pub writer_count: usize,
     pub queue_bytes: usize,
     /// Whether the cluster may have keys.
@@ -31,6 +34,8 @@ pub struct Loader {
     client: ClusterClient,
     markers: Arc<Markers>,
     guards: Vec<Guard>,
+    /// What the guards of a part become once its work has succeeded.
+    completion: Option<Vec<u8>>,
     unconfirmed_keys: UnconfirmedKeys,
     writers: JoinSet<Result<()>>,
     stop_signals: StopSignals,
@@ -44,6 +49,7 @@ impl Loader {
             queue: Arc::new(WriteQueue::new(config.queue_bytes)),
             client,
             guards: config.slots.iter().map(|&slot| markers.get_guard(slot)).collect(),
+            completion: config.shared_input.as_deref().map(format_completion),
             markers,
             unconfirmed_keys: UnconfirmedKeys::default(),
             writers: JoinSet::new(),
@@ -94,7 +100,8 @@ impl Loader {
         if config.overwrites {
             return Ok(());
         }
-        self.client.check_empty(config.nonempty_cluster_advice).await
+        let slots = config.shared_input.as_ref().map(|_| &config.slots[..]);
+        self.client.check_empty(slots, config.nonempty_cluster_advice).await
     }
 
     async fn check_guards(&self) -> Result<()> {
@@ -146,7 +153,16 @@ impl Loader {
         };
         self.writers.shutdown().await;
         let value = result?;
-        self.check_guards().await.map(|()| value)
+        self.check_guards().await?;
+        self.complete_part().await.map(|()| value)
+    }
+
+    async fn complete_part(&self) -> Result<()> {
+        let Some(completion) = &self.completion else { return Ok(()) };
+        // The reply to SET would be ambiguous after a retry.
+        let replies = self.execute_for_guards(|guard| guard.encode_completion(completion)).await?;
+        (self.guards.iter().zip(replies.chunks(2)))
+            .try_for_each(|(guard, replies)| guard.check_value_equals(&replies[1], completion))
     }
 
     /// Deletes this run's guards, which aborts its unfinished transactions, and then its markers.

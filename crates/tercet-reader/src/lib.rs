@@ -23,7 +23,6 @@ mod named_position;
 mod probe;
 mod progress;
 mod round;
-mod slot_range;
 mod source;
 mod tail;
 
@@ -33,6 +32,6 @@ pub use cut::Cut;
 pub use follower::Follower;
 pub use named_position::NamedPosition;
 pub use round::{ItemSink, LogGap, Positions, Round, RoundOptions};
-pub use slot_range::parse_slots;
 pub use source::Source;
 pub use tercet_archive::{Item, LogRecord, Position};
+pub use tercet_loader::parse_slots;

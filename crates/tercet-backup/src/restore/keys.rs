@@ -55,11 +55,13 @@ impl KeyRestore {
 
     /// Returns once all writes have committed.
     pub async fn run(self) -> Result<Report> {
-        let (slots, selects_all) = (self.args.filter.list_slots(), self.args.filter.selects_all());
+        let (slots, selects_all) = (self.args.list_slots(), self.args.filter.selects_all());
+        let groups: BTreeSet<_> = slots.iter().copied().map(get_slot_group).collect();
         let mut batches = if selects_all {
-            plan_batches(&self.backup, self.args.jobs.into())
+            let mut batches = plan_batches(&self.backup, self.args.jobs.into());
+            batches.retain(|batch| groups.range(batch.clone()).next().is_some());
+            batches
         } else {
-            let groups: BTreeSet<_> = slots.iter().copied().map(get_slot_group).collect();
             groups.into_iter().map(|group| group..=group).collect()
         };
         // Neighboring slots have the same owner, so this spreads the jobs over the compute nodes.

@@ -5,6 +5,7 @@ mod list;
 mod metadata;
 mod report;
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::sync::Arc;
 
@@ -14,20 +15,25 @@ pub use list::{ListBackupsArgs, run_list_backups};
 use metadata::{ConvertValue, restore_metadata};
 use report::Report;
 use tercet_archive::catalog::Backup;
+use tercet_archive::format::{Manifest, format_time};
 use tercet_archive::{KeyFilter, Location, LocationArgs, SelectionArgs, parse_time};
 use tercet_loader::{
-    ClientArgs, ClusterClient, Connector, Loader, LoaderConfig, connect_to_cluster,
+    ClientArgs, ClusterClient, Connector, Loader, LoaderConfig, PartArgs, connect_to_cluster,
 };
+use tercet_log::Slot;
 use tercet_net::NetworkConfig;
 use tercet_reader::Source;
 use tokio::runtime::Runtime;
 
 const NONEMPTY_CLUSTER_ADVICE: &str =
     "restore into an empty cluster, or pass --overwrite or --exact";
+const INCOMPLETE_ERROR: &str = "the restore is incomplete";
 const WRITER_COUNT: usize = 128;
 const QUEUE_BYTES: usize = 128 << 20;
 
 #[derive(Clone, Debug, clap::Args)]
+#[command(mut_arg("slots", |flag| flag.conflicts_with_all(["key", "hash_tag", "users_and_settings"])))]
+#[command(mut_arg("finish", |flag| flag.conflicts_with_all(["key", "hash_tag", "dry_run"])))]
 pub struct RestoreArgs {
     #[command(flatten)]
     location: LocationArgs,
@@ -41,6 +47,9 @@ pub struct RestoreArgs {
 
     #[command(flatten)]
     filter: KeyFilter,
+
+    #[command(flatten)]
+    part: PartArgs,
 
     /// Allow a cluster that has keys. Keys in the backup replace those of the same name; the others stay, and are listed
     #[arg(long)]
@@ -73,6 +82,19 @@ impl RestoreArgs {
     fn overwrites(&self) -> bool {
         self.overwrite || self.exact
     }
+
+    fn list_slots(&self) -> BTreeSet<Slot> {
+        self.part.list_slots().unwrap_or_else(|| self.filter.list_slots())
+    }
+
+    /// Names the state that is restored. A continuous backup's name alone does not, since it grows.
+    fn describe_input(&self, backup: &Backup) -> String {
+        let Manifest { cluster_id, start_ms, .. } = *backup.get_last_manifest();
+        match self.time {
+            Some(time_ms) => format!("cluster {cluster_id:016x} at {}", format_time(time_ms)),
+            None => format!("backup {} until {}", backup.name, format_time(start_ms)),
+        }
+    }
 }
 
 pub fn run_restore(args: RestoreArgs, convert_value: ConvertValue) -> Result<()> {
@@ -81,22 +103,49 @@ pub fn run_restore(args: RestoreArgs, convert_value: ConvertValue) -> Result<()>
         let location = Location::open(&args.location, false)?;
         let selection = args.selection.select_time(args.time);
         let backup = Arc::new(Backup::find(&location, &selection).await?);
-        let report = restore_backup(&args, location, backup.clone(), convert_value).await?;
-        Ok(writeln!(std::io::stdout(), "{}", report.format_summary(&args, &backup.name))?)
+        let (network, controller) = connect_to_cluster(&args.network).await?;
+        let client =
+            ClusterClient::new(controller.clone(), Connector::new(&args.client, &network)?);
+        let source = Source::new(network, controller);
+        // This can delete the loader's user, so it comes last.
+        let metadata_restore = restore_metadata(&source, &backup, &args, convert_value);
+        let summary = if args.part.finish {
+            finish_parts(&client, &args.describe_input(&backup), metadata_restore).await?
+        } else {
+            let report = restore_keys(&args, location, backup.clone(), client).await?;
+            if args.filter.selects_all() && args.part.list_slots().is_none() && !args.dry_run {
+                metadata_restore.await.context(INCOMPLETE_ERROR)?;
+            }
+            report.format_summary(&args, &backup.name)
+        };
+        Ok(writeln!(std::io::stdout(), "{summary}")?)
     });
     // After a failure, threads can be blocked on the queue.
     tercet_net::threads::stop_runtime(runtime);
     result
 }
 
-async fn restore_backup(
+async fn finish_parts(
+    client: &ClusterClient,
+    input: &str,
+    metadata_restore: impl Future<Output = Result<()>>,
+) -> Result<String> {
+    client.check_parts(input).await.context(INCOMPLETE_ERROR)?;
+    metadata_restore.await.context(INCOMPLETE_ERROR)?;
+    if let Err(error) = client.release_parts(input).await {
+        tracing::warn!("the keys tercet-import:* stay for up to a week: {error:#}");
+    }
+    Ok(format!("All slots are restored from {input}."))
+}
+
+async fn restore_keys(
     args: &RestoreArgs,
     location: Location,
     backup: Arc<Backup>,
-    convert_value: ConvertValue,
+    client: ClusterClient,
 ) -> Result<Report> {
-    let (network, controller) = connect_to_cluster(&args.network).await?;
-    let client = ClusterClient::new(controller.clone(), Connector::new(&args.client, &network)?);
+    let slots = Vec::from_iter(args.list_slots());
+    let shared_input = args.part.list_slots().map(|_| args.describe_input(&backup));
     let create_restore = |start_time_ms, queue| KeyRestore {
         args: args.clone(),
         location,
@@ -107,12 +156,13 @@ async fn restore_backup(
     };
     if args.dry_run {
         if !args.overwrites() {
-            client.check_empty(NONEMPTY_CLUSTER_ADVICE).await?;
+            client.check_empty(shared_input.map(|_| &slots[..]), NONEMPTY_CLUSTER_ADVICE).await?;
         }
         return create_restore(client.read_time_ms().await?, None).run().await;
     }
     let config = LoaderConfig {
-        slots: args.filter.list_slots().into_iter().collect(),
+        slots,
+        shared_input,
         writer_count: WRITER_COUNT,
         queue_bytes: QUEUE_BYTES,
         overwrites: args.overwrites(),
@@ -120,14 +170,5 @@ async fn restore_backup(
     };
     let mut loader = Loader::start(client.clone(), config).await?;
     let restore = create_restore(loader.read_start_time_ms().await?, Some(loader.get_queue()));
-    let write = async {
-        let report = loader.run(restore.run()).await?;
-        // This can delete the loader's user, so it comes last.
-        if args.filter.selects_all() {
-            let source = Source::new(network, controller);
-            restore_metadata(&source, &backup, args, convert_value).await?;
-        }
-        anyhow::Ok(report)
-    };
-    write.await.context("the restore is incomplete")
+    loader.run(restore.run()).await.context(INCOMPLETE_ERROR)
 }

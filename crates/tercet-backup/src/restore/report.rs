@@ -59,6 +59,9 @@ impl Report {
         if let unlisted_count @ 1.. = extra_count - self.extra_keys.len() {
             _ = write!(text, "\n  and {unlisted_count} more");
         }
+        if args.part.list_slots().is_some() && !args.dry_run {
+            text += "\nThe cluster is not ready until this command succeeds with --finish in place of --slots.";
+        }
         text
     }
 }

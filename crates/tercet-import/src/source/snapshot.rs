@@ -14,7 +14,7 @@ use tercet_rdb::{FileReader, KeyHeader, RdbValue};
 use tercet_resp::{Limits, hash_slot};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::session::Sink;
+use crate::session::{Sink, check_slot};
 
 /// RESTORE inserts this much of a collection, in a few milliseconds on an event loop.
 const FIRST_PART_BYTES: usize = 64 << 10;
@@ -99,6 +99,9 @@ pub fn import_snapshot(input: impl BufRead, slots: Option<&SlotSet>, sink: &Sink
                 continue;
             }
             slots.map_or(Ok(()), |slots| slots.check_contains(slot))?;
+            if !is_expired {
+                check_slot(sink.slots.as_ref(), slot)?;
+            }
             let key = &reader.get_key().name;
             match find_large_stream(reader) {
                 _ if is_expired => {}

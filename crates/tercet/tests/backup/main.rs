@@ -12,6 +12,7 @@ mod metadata;
 mod operation;
 mod outages;
 mod overwrite;
+mod parts;
 mod released_format;
 mod replica_changes;
 mod s3;

@@ -218,3 +218,24 @@ fn failover_in_the_middle_of_a_list_neither_loses_nor_repeats_elements() {
     assert_eq!(client.call_until_success(["LLEN", "list"]), 1_000_000.into());
     cluster.run_command(&["import", "--verify", "--rdb", &path]);
 }
+
+#[test]
+fn parts_import_their_own_files_and_finish_checks_that() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    // The keys are in the slots 3300 and 15495.
+    let sources = ["b", "a"].map(|key| {
+        let (server, mut source) = start_source("valkey-server", &[]);
+        source.call_until_success(["SET", key, "1"]);
+        (save_snapshot(&server), server)
+    });
+    let [(low_path, _), (high_path, _)] = &sources;
+    let wrong_file = cluster.build_command(&["import", "--rdb", high_path, "--slots", "0-8191"]);
+    assert_fails_with(wrong_file, "its slot 15495 is not in --slots");
+    cluster.run_command(&["import", "--rdb", low_path, "--slots", "0-8191"]);
+    let finish = ["import", "--finish"];
+    assert_fails_with(cluster.build_command(&finish), "--slots 8192-16383: no run has completed");
+    cluster.run_command(&["import", "--rdb", high_path, "--slots", "8192-16383"]);
+    cluster.run_command(&finish);
+    let actual = call_all(&mut cluster.connect(), &["GET a", "GET b", "DBSIZE"]);
+    assert_eq!(actual, ["1".into(), "1".into(), 2.into()]);
+}

@@ -1,0 +1,92 @@
+//! An import or restore that several processes share, each with its own slots.
+//!
+//! A part that succeeds leaves a description of its input in the guards of its slots. The guards
+//! are flushed and superseded with the data, so they show later whether the parts add up.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use anyhow::{Result, ensure};
+use tercet_log::{Slot, SlotRange};
+use tercet_resp::{SLOT_COUNT, Value};
+
+use crate::guard::Guard;
+use crate::writer::execute_all;
+use crate::{ClusterClient, Pipeline, quote_bytes};
+
+const COMPLETION_PREFIX: &[u8] = b"complete: ";
+const MAX_LISTED_RANGE_COUNT: usize = 100;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct PartArgs {
+    /// Write only these slots, such as 0-2047 or 0-99,200-299; other processes write the rest
+    #[arg(long, value_name = "FIRST-LAST", value_parser = parse_slots, value_delimiter = ',')]
+    slots: Vec<RangeInclusive<Slot>>,
+
+    /// Write no keys, but check that runs with --slots have completed every slot, and end them
+    #[arg(long, conflicts_with = "slots")]
+    pub finish: bool,
+}
+
+impl PartArgs {
+    /// `None` without `--slots`.
+    pub fn list_slots(&self) -> Option<BTreeSet<Slot>> {
+        (!self.slots.is_empty()).then(|| self.slots.iter().cloned().flatten().collect())
+    }
+}
+
+/// Takes `FIRST-LAST`, or one slot.
+pub fn parse_slots(text: &str) -> Result<RangeInclusive<Slot>> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let slots: RangeInclusive<Slot> = first.parse()?..=last.parse()?;
+    ensure!(
+        !slots.is_empty() && *slots.end() < SLOT_COUNT,
+        "expected an ascending range of slots below {SLOT_COUNT}"
+    );
+    Ok(slots)
+}
+
+pub(crate) fn format_completion(input: &str) -> Vec<u8> {
+    [COMPLETION_PREFIX, input.as_bytes()].concat()
+}
+
+fn iter_guards() -> impl Iterator<Item = Guard> {
+    (0..SLOT_COUNT).map(|slot| Guard { slot, run_id: 0 })
+}
+
+impl ClusterClient {
+    /// Fails unless a part has written each slot from `input`.
+    pub async fn check_parts(&self, input: &str) -> Result<()> {
+        let queries = iter_guards().map(|guard| guard.encode_query("GET"));
+        let values = execute_all(self, queries.collect()).await?;
+        let describe_problem = |(slot, value): (Slot, &Value)| {
+            let problem = match value.as_bytes().map(|value| value.strip_prefix(COMPLETION_PREFIX))
+            {
+                Some(Some(actual)) if actual == input.as_bytes() => return None,
+                Some(Some(actual)) => format!("written from {}", quote_bytes(actual)),
+                Some(None) => "their run is in progress, or was killed".to_owned(),
+                None => "no run has completed them".to_owned(),
+            };
+            Some((slot, problem))
+        };
+        let problems = SlotRange::coalesce((0..).zip(&values).filter_map(describe_problem));
+        let lines =
+            problems.iter().map(|(slots, problem)| format!("\n  --slots {slots}: {problem}"));
+        ensure!(
+            problems.is_empty(),
+            "{} ranges of slots are not complete from {input:?}:{}",
+            problems.len(),
+            String::from_iter(lines.take(MAX_LISTED_RANGE_COUNT))
+        );
+        Ok(())
+    }
+
+    /// Deletes what the parts have left for [`Self::check_parts`].
+    pub async fn release_parts(&self, input: &str) -> Result<()> {
+        let value = format_completion(input);
+        let encode = |guard: Guard| {
+            Pipeline::from_command(guard.slot, &[b"DELIFEQ", &guard.format_key(), &value])
+        };
+        execute_all(self, iter_guards().map(encode).collect()).await.map(drop)
+    }
+}
