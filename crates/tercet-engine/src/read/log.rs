@@ -86,6 +86,9 @@ impl<F: FileSystem> Engine<F> {
     /// Emits each slot's durable records from the given LSN on, then `LogEnd`, or `Failed` with
     /// `TooOld` if a record is neither in memory nor readable from the WAL. One pass over the WAL
     /// serves all slots. `Break` cancels the read.
+    ///
+    /// A slot ends where its log ended at the call. Under heavy writes a flush completes during every
+    /// pass, so a read up to the current end would never finish.
     pub fn read_log(
         &self,
         starts: &[(Slot, Lsn)],
@@ -95,20 +98,20 @@ impl<F: FileSystem> Engine<F> {
     ) {
         let mut output = LogOutput::new(emit);
         let mut starts: BTreeMap<_, _> =
-            starts.iter().map(|&(slot, lsn)| (slot, lsn.max(1))).collect();
+            starts.iter().map(|&(slot, lsn)| (slot, (lsn.max(1), Lsn::MAX))).collect();
         // Another round is needed only if a flush completes during the WAL pass.
         while !starts.is_empty() && !output.is_cancelled {
-            let read_memtable = |(&slot, &lsn)| {
-                Some((slot, self.read_memtable(slot, lsn, committed_only, &mut output)?))
+            let read_memtable = |(&slot, (lsn, end_lsn)): (_, &mut (Lsn, Lsn))| {
+                Some((slot, self.read_memtable(slot, *lsn, end_lsn, committed_only, &mut output)?))
             };
-            let mut ranges: BTreeMap<_, _> = starts.iter().filter_map(read_memtable).collect();
+            let mut ranges: BTreeMap<_, _> = starts.iter_mut().filter_map(read_memtable).collect();
             output.emit_items();
             match self.read_flushed_records(&mut ranges, pacer, &mut output) {
                 Ok(()) => {}
                 Err(EngineError::Cancelled) => return,
                 Err(error) => tracing::warn!(%error, "cannot read the retained WAL"),
             }
-            starts.retain(|&slot, lsn| {
+            starts.retain(|&slot, (lsn, _)| {
                 let Some(range) = ranges.get(&slot) else { return false };
                 let has_advanced = std::mem::replace(lsn, range.next_lsn) < range.next_lsn;
                 if !has_advanced {
@@ -134,25 +137,28 @@ impl<F: FileSystem> Engine<F> {
     }
 
     /// Completes the slot's read, or else returns the range that must first be read from the WAL.
+    /// Lowers `end_lsn` to the end of the log.
     fn read_memtable(
         &self,
         slot: Slot,
         next_lsn: Lsn,
+        end_lsn: &mut Lsn,
         committed_only: bool,
         output: &mut LogOutput<'_>,
     ) -> Option<FlushedRange> {
         let mut data = self.shared.slots.lock(slot);
         let log = &data.state.log;
-        if next_lsn <= data.memtable.base_lsn() {
+        let last_lsn = (*end_lsn).min(if committed_only { log.commit_lsn } else { log.last_lsn });
+        *end_lsn = last_lsn;
+        if next_lsn <= data.memtable.base_lsn().min(last_lsn) {
             return Some(FlushedRange {
                 next_lsn,
-                last_lsn: data.memtable.base_lsn(),
+                last_lsn: data.memtable.base_lsn().min(last_lsn),
                 history: log.history.clone(),
                 max_discarded_lsn: data.state.max_discarded_lsn,
             });
         }
-        let commit_lsn = log.commit_lsn;
-        let last_lsn = if committed_only { commit_lsn } else { log.last_lsn };
+        let commit_lsn = log.commit_lsn.min(last_lsn);
         if next_lsn <= last_lsn {
             let memtable = data.memtable.create_snapshot();
             drop(data);
@@ -221,6 +227,9 @@ impl<F: FileSystem> Engine<F> {
             }
             if sorter.encoded.len() >= max_sorted_bytes {
                 sorter.emit_records(ranges, output);
+                if ranges.values().all(|range| range.next_lsn > range.last_lsn) {
+                    break Ok(());
+                }
             }
         };
         sorter.emit_records(ranges, output);

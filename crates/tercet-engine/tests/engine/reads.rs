@@ -286,6 +286,36 @@ fn read_log_reports_too_old_before_its_pass_and_progress_during_it() {
 }
 
 #[test]
+fn read_log_ends_although_a_flush_completes_during_each_pass() {
+    let config = EngineConfig { max_retained_wal_bytes: u64::MAX, ..EngineConfig::minimal() };
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), config).unwrap();
+    let engine = node.engine.clone();
+    engine.set_min_retained_wal_bytes(u64::MAX);
+    node.commit(0, [encode_set("key", b"flushed")]).unwrap();
+    node.flush();
+    node.commit(0, [encode_set("key", b"unflushed")]).unwrap();
+    let node = parking_lot::Mutex::new(node);
+    let pacer = Pacer::new(move |_| {
+        let mut node = node.lock();
+        assert!(node.engine.get_log_state(0).last_lsn < 200, "the read follows the writes");
+        node.commit(0, [encode_set("key", b"later")]).unwrap();
+        node.flush();
+        ControlFlow::Continue(())
+    });
+    let (mut lsns, mut end) = (Vec::new(), None);
+    engine.read_log(&[(0, 1)], true, &pacer, &mut |item| {
+        match item {
+            ReadItem::Records(records) => {
+                lsns.extend(records.decode().map(|record| record.unwrap().header().lsn));
+            }
+            item => end = Some(item),
+        }
+        ControlFlow::Continue(())
+    });
+    assert_eq!((lsns, end), (vec![1, 2, 3], Some(ReadItem::LogEnd { slot: 0, commit_lsn: 3 })));
+}
+
+#[test]
 fn read_log_accepts_unaligned_scan_read_bytes() {
     let config = EngineConfig {
         max_retained_wal_bytes: u64::MAX,
