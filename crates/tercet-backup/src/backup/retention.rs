@@ -36,7 +36,13 @@ pub async fn delete_old_backups(
             Ok(Some((path, last))) if last.is_time_disputed => {
                 let backup = Backup::load(location, path).await.ok().flatten();
                 backup.filter(|backup| backup.read_error.is_none()).is_some_and(|backup| {
-                    let time_ms = backup.get_last_undisputed_time().unwrap_or(0);
+                    let Some(time_ms) = backup.get_last_undisputed_time() else {
+                        tracing::warn!(
+                            name,
+                            "keeping a backup of unknown age: the clocks were tied"
+                        );
+                        return false;
+                    };
                     is_older(time_ms.max(last.start_ms), retention)
                 })
             }

@@ -301,6 +301,20 @@ fn retention_deletes_nothing_by_a_disputed_time() {
     }
 }
 
+#[test]
+fn retention_keeps_a_backup_that_has_only_disputed_times() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let clock = shift_clocks(&mut cluster, "b", &[Role::Storage, Role::Controller], -DAY_MS);
+    cluster.kill_nodes(&cluster.find_nodes_in_zone("c"));
+    let location = cluster.directory().join("backups").display().to_string();
+    for (offset_ms, expected_count) in [(-DAY_MS, 1), (0, 2)] {
+        clock.set_offsets(offset_ms, 0);
+        let mut backup = cluster.build_command(&["backup", &location, "--retention", "1h"]);
+        assert!(backup.envs(clock.get_environment()).status().unwrap().success());
+        assert_eq!(std::fs::read_dir(&location).unwrap().count(), expected_count);
+    }
+}
+
 /// Backs up while one client writes increasing numbers to the keys in turn. Fails unless the
 /// restored numbers are consecutive, as they are after each write.
 fn check_backup_is_a_prefix(cluster: &Cluster, location: &str) -> Result<(), String> {

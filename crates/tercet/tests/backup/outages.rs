@@ -226,6 +226,25 @@ fn full_disks_do_not_wait_for_a_long_archive_interval() {
     stop_and_check_gaps(&mut cluster, &archiver).unwrap();
 }
 
+/// The pause stands for slow uploads. It is far shorter than the 90 s after which a backup counts as stopped.
+#[test]
+fn full_disks_leave_no_gap_in_the_slower_of_two_backups() {
+    let mut cluster = start_with_small_disks();
+    let fast_location = cluster.directory().join("fast-backups").display().to_string();
+    let arguments = ["backup", &fast_location, "--continuous", "--archive-interval", "200ms"];
+    Archiver::spawn(&mut cluster, &arguments, &[]);
+    let archiver = Archiver::start(&mut cluster, "1h");
+    archiver.send_signal(Signal::STOP);
+    fill_disks(&cluster, 256 << 10);
+    for node in cluster.find_nodes(Role::Storage) {
+        wait_until("the release of the log", DEFAULT_TIMEOUT, || {
+            count_files(&cluster, node, "wal-000000000000") == 0
+        });
+    }
+    archiver.send_signal(Signal::CONT);
+    expect_known_failure(stop_and_check_gaps(&mut cluster, &archiver));
+}
+
 /// A lower `--max-disk-usage` takes the reserve, as other files would.
 #[test]
 fn exhausted_reserve_leaves_no_gap() {
