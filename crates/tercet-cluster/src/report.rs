@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tercet_log::{DiskMark, Incarnation, LEASE_DURATION, NodeId, Slot, SlotRange};
+use tercet_log::{DiskMark, Epoch, Incarnation, LEASE_DURATION, NodeId, Slot, SlotRange};
 
 use crate::round_trips::find_quorum_round_trip;
 use crate::{CertificateStatus, ReadReplica};
@@ -140,6 +140,8 @@ pub struct ComputeReport {
     pub read_replicas: Vec<ReadReplica>,
     /// See [`crate::MAX_REPLICA_READ_LATENCY`].
     pub are_replica_reads_slow: bool,
+    /// The highest epoch of the served slots when `slots` was collected, which omits later claims.
+    pub last_epoch: Option<Epoch>,
 }
 
 impl ComputeReport {

@@ -30,8 +30,8 @@ impl HandoffStarter {
         starter
     }
 
-    /// The target loads `max_preload`, or less if the owner holds less. A handoff of all keys that
-    /// has to wait for others is not started.
+    /// The target loads `max_preload`, or less if the owner holds less. A handoff of all keys is
+    /// not started while it has to wait for others, or for the owner's next report.
     pub fn start_handoff(
         &mut self,
         round: &mut Round,
@@ -42,7 +42,15 @@ impl HandoffStarter {
         for (range, placement) in round.topology.slots.iter_range(range) {
             let owner = placement.assigned_owner;
             let report = round.liveness.get_compute_health(owner.node).report;
-            let preload = max_preload.min(find_useful_preload(round, report, range));
+            // A report from before the owner's claim would show the range as empty.
+            let is_outdated = report
+                .and_then(|report| report.last_epoch)
+                .is_some_and(|last_epoch| last_epoch < owner.epoch);
+            let preload = match is_outdated {
+                true if max_preload == Preload::AllKeys => continue,
+                true => max_preload,
+                false => max_preload.min(find_useful_preload(round, report, range)),
+            };
             if preload == Preload::AllKeys {
                 if !self.can_add_peer(owner.node, target) || !self.can_add_peer(target, owner.node)
                 {

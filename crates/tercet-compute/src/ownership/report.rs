@@ -63,8 +63,11 @@ impl Reporter {
                 .await;
             let elapsed_seconds = start.elapsed().as_secs_f64();
             let mut slots = Vec::new();
-            let ranges = self.controller.get_topology().get_advertised_ranges();
-            for (range, _) in ranges.iter().filter(|(_, node)| *node == self.node_id) {
+            let ranges = self.controller.get_topology().slots.project(|placement| {
+                Some(placement.advertised_owner.filter(|owner| owner.node == self.node_id)?.epoch)
+            });
+            let last_epoch = Some(ranges.iter().map(|&(_, epoch)| epoch).max().unwrap_or_default());
+            for (range, _) in ranges {
                 slots.extend(range.iter().map(|slot| {
                     let statistics = self.slots.get_usage(slot);
                     let count = statistics.operation_count;
@@ -95,6 +98,7 @@ impl Reporter {
                 is_cold: load_status.is_cold,
                 is_out_of_memory: self.residency.memory.is_exhausted(),
                 slots,
+                last_epoch,
                 zone_round_trips: self.collect_zone_round_trips(),
                 min_zone_round_trips: round_trips.get_recent_minima(),
                 min_quorum_round_trip: round_trips.get_minimum(),

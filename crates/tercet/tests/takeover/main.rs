@@ -4,6 +4,7 @@ mod clocks;
 mod cold_slots;
 mod hot_keys;
 mod random_commands;
+mod resizing;
 mod zone_reads;
 
 use std::collections::BTreeSet;
