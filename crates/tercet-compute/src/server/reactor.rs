@@ -152,7 +152,11 @@ impl Reactor {
         self.reactors.event_loops.report_load(self.worker.thread_index);
         let now = Instant::now();
         self.expire_coalescing_deadlines(now);
-        self.wake_queue.take_woken(&mut self.woken_indexes);
+        // An overloaded loop starts no request until that queue is empty, so it must not grow meanwhile.
+        let is_shedding = self.is_overloaded || !self.deferred_connections.is_empty();
+        if !is_shedding || self.queues[Queue::Woken as usize].is_empty() {
+            self.wake_queue.take_woken(&mut self.woken_indexes);
+        }
         for position in 0..self.woken_indexes.len() {
             self.schedule(self.woken_indexes[position] as usize, Queue::Woken);
         }
@@ -162,7 +166,7 @@ impl Reactor {
         let coalescing_deadline =
             now + self.batch_scheduler.estimate_commit_delay() + COALESCING_TIMEOUT;
         self.batch_scheduler.start_round(self.is_sleeping);
-        if self.is_overloaded || !self.deferred_connections.is_empty() {
+        if is_shedding {
             self.serve_overloaded_round(context, coalescing_deadline);
         } else {
             self.serve_queue(Queue::Woken, coalescing_deadline);

@@ -36,9 +36,11 @@ impl Reactor {
     ) {
         // An event's wait counts from its collection.
         while self.is_overloaded && self.collect_events(context) {}
-        // Only requests that have not started can be shed, so all waiting must be theirs.
-        while !self.is_queue_empty(Queue::Woken) {
-            self.serve_queue(Queue::Woken, coalescing_deadline);
+        // Only requests that have not started can be shed, so all waiting must be theirs. The round ends
+        // after one time slice all the same, since records and acknowledgements travel between rounds.
+        self.serve_queue(Queue::Woken, coalescing_deadline);
+        if !self.is_queue_empty(Queue::Woken) {
+            return;
         }
         self.defer_connections();
         if self.is_queue_empty(Queue::Ready) && self.find_deferred_time().is_some() {
