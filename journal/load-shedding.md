@@ -47,6 +47,12 @@ would suit this generator, whose handshake may take 5 s, but not a library that 
 **The limit.** Beyond about a thousand waiting connections for each loop, the others time out and reconnect, which costs more than a refusal. The generator reconnects
 only 400 times per second and thread. Clients that reconnect at once would leave less goodput, which was not measured.
 
+## Commits stalled in a long round
+
+An overloaded loop sends finished replies before it starts requests, and did all of that in one round. The first loop also has the connections to storage, which run only between rounds.
+With 400 clients of slow scripts, and a seventh of a core for the loop, 15 rounds in 15 s took over 100 ms, and the longest 452 ms, all of it in that queue. On slower cores that once exceeded the commit timeout of 3 s.
+The queue is now served one time slice in each round, and takes no new connections until it is empty, so the order of turns is the same.
+
 ## TRYAGAIN after a cold takeover
 
 Retries no longer multiply the work of storage, and nothing was changed for that: each link has a window, and a miss asks one replica. One cold node read uniform keys from

@@ -169,7 +169,7 @@ impl Drain {
             && self.slots.try_preempt_command(slot)
     }
 
-    fn is_taken_over(&self, log: &SlotLog) -> bool {
+    pub fn is_taken_over(&self, log: &SlotLog) -> bool {
         let topology = self.controller.get_topology();
         let owner = topology.slots.get(log.slot()).and_then(|placement| placement.advertised_owner);
         owner.is_some_and(|owner| owner.epoch > log.epoch())

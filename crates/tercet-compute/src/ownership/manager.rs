@@ -316,8 +316,9 @@ impl Manager {
             held_logs: Vec::new(),
             is_delayed: false,
         };
-        // A node that resumes can get the topology before a replica reports the later epoch.
-        if !range.iter().all(|slot| drain.is_change_planned(slot)) {
+        // A node that resumes can get the topology before a replica reports the later epoch. A planned
+        // change may then be that of the next owner.
+        if logs.iter().any(|log| !drain.is_change_planned(log.slot()) || drain.is_taken_over(log)) {
             self.slots.record_takeover();
         }
         if !drain.must_postpone_holds(&logs) {

@@ -177,3 +177,60 @@ fn write_that_waited_in_a_paused_owner_is_not_retryable_for_a_notified_library()
         assert!(reply.starts_with("-UNKNOWNOUTCOME"), "{reply}");
     }
 }
+
+/// Resumes a deposed owner while no replica can report the later epoch. If `drains_new_owners`, each of its
+/// former slots is in a handoff by then.
+fn check_takeover_in_topology(drains_new_owners: bool) {
+    let mut cluster = Cluster::builder().compute_nodes(4).start();
+    // The other node of its zone takes none of its slots over.
+    let (index, mut new_owners) = (cluster.find_owner("a"), cluster.find_nodes(Role::Compute));
+    new_owners.retain(|&other| cluster.node(other).zone != cluster.node(index).zone);
+    assert_eq!(new_owners.len(), 2);
+    let mut client = Client::connect_to_owner(&cluster, "a").set_library("SE.Redis", "2.8.58");
+    // Without a takeover, no report of the fence enters the paused node's sockets before those close.
+    let [controllers, storage_nodes] =
+        [Role::Controller, Role::Storage].map(|role| cluster.find_nodes(role));
+    controllers.iter().chain([&index]).for_each(|&index| pause_all_threads(&cluster, index));
+    client.send("SET a old");
+    cluster.kill_nodes(&storage_nodes);
+    controllers.into_iter().for_each(|index| cluster.resume(index));
+    storage_nodes.iter().for_each(|&index| cluster.restart(index));
+    let (_, port) = cluster.node(index).address.rsplit_once(':').unwrap();
+    wait_until("all its slots have new owners", DEFAULT_TIMEOUT, || {
+        // The node closes its connections while it has no lease.
+        let mut other_client = Client::connect(&cluster.node(new_owners[0]).address);
+        let Ok(nodes) = other_client.0.try_call(["CLUSTER", "NODES"]) else { return false };
+        let nodes = nodes.as_str().unwrap_or_default();
+        nodes.lines().any(|line| line.contains(&format!(":{port}@")) && line.ends_with("connected"))
+    });
+    storage_nodes.into_iter().for_each(|index| pause_all_threads(&cluster, index));
+    if drains_new_owners {
+        let addresses =
+            Vec::from_iter(new_owners.iter().map(|&other| &cluster.node(other).address));
+        for address in &addresses {
+            cluster.run_command(&["drain", address, "--no-wait"]);
+        }
+        wait_until("the handoffs begin", DEFAULT_TIMEOUT, || {
+            let map = Client::connect(addresses[0]).0.read_slot_map().unwrap_or_default();
+            let drained_ranges = map.iter().filter(|range| addresses.contains(&&range.address));
+            let count: usize = drained_ranges.map(|range| range.slots.len()).sum();
+            cluster
+                .run_command(&["status"])
+                .contains(&format!(" {count} slots are being handed off"))
+        });
+    }
+    cluster.resume(index);
+    client.assert_received(
+        "-UNKNOWNOUTCOME The command was not executed, because it may have waited...",
+    );
+}
+
+#[test]
+fn owner_that_learns_of_a_takeover_from_the_topology_redirects_no_waiting_write() {
+    check_takeover_in_topology(false);
+}
+
+#[test]
+fn next_handoff_hides_no_takeover_from_the_former_owner() {
+    check_takeover_in_topology(true);
+}
