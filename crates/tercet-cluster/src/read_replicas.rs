@@ -88,8 +88,7 @@ impl Topology {
     /// replica. The ranges can overlap.
     pub fn list_followed_ranges(&self, node: NodeId) -> Vec<SlotRange> {
         let mut ranges = self.list_primary_ranges(&self.list_followed_primaries(node));
-        let successors = self.iter_successors().filter(|&(_, successor)| successor == node);
-        ranges.extend(successors.map(|(range, _)| range).chain(self.list_interim_ranges(node)));
+        ranges.extend(self.list_takeover_ranges(node));
         ranges
     }
 }

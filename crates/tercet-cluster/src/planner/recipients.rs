@@ -11,6 +11,7 @@ use tercet_log::{NodeId, SlotRange};
 use super::Round;
 use super::status::is_displaced;
 use crate::groups::Group;
+use crate::interim_successors::find_interim_successor;
 use crate::{ComputeNode, Placement, push_range};
 
 /// In shares. It applies only from a node's second group of other nodes: even a hot group is better
@@ -176,9 +177,8 @@ fn collect_transfers(
                 && topology.compute_nodes[&source].is_draining
                 && round.liveness.get_compute_health(source).is_available();
             let find_interim_node = |slot| {
-                let index = interim_ranges.partition_point(|(other, _)| other.last < slot);
-                let &(other, node) = interim_ranges.get(index)?;
-                (other.contains(slot) && node != source && !is_final_move).then_some(node)
+                find_interim_successor(&interim_ranges, slot)
+                    .filter(|&node| node != source && !is_final_move)
             };
             let slots = part.first.max(range.first)..=part.last.min(range.last);
             for (part, node) in

@@ -159,8 +159,7 @@ impl Lifecycle {
         });
         self.handoff_ranges = handoffs.map(|(range, _)| *range).collect();
 
-        let successors = topology.iter_successors().filter(|(_, node)| *node == self.node);
-        self.scheduler.set_successor_ranges(successors.map(|(range, _)| range).collect());
+        self.scheduler.set_successor_ranges(topology.list_takeover_ranges(self.node));
         let ranges = topology.list_followed_ranges(self.node);
         if ranges != self.successor_ranges {
             let old_ranges = mem::replace(&mut self.successor_ranges, ranges.clone());

@@ -84,7 +84,7 @@ pub enum Flow {
 
 impl Flow {
     pub const COUNT: usize = 18;
-    const PRIORITY_COUNT: usize = 8;
+    const PRIORITY_COUNT: usize = 9;
 
     /// The result is less than [`Self::COUNT`].
     pub fn get_index(self) -> usize {
@@ -115,10 +115,12 @@ impl Flow {
             (_, ReadClass::Demand) => 1,
             (Self::Keys(_) | Self::Read(_), ReadClass::Recovery) => 2,
             (Self::Keys(_), ReadClass::Planned) => 3,
-            (Self::Keys(_), ReadClass::Maintenance) => 4,
-            (_, ReadClass::Recovery) => 5,
-            (_, ReadClass::Planned) => 6,
-            (_, ReadClass::Maintenance) => 7,
+            // While a load grows, successors always have new hot keys, and the owners need relief.
+            (Self::Scan(_), ReadClass::Planned) => 4,
+            (Self::Keys(_), ReadClass::Maintenance) => 5,
+            (_, ReadClass::Recovery) => 6,
+            (_, ReadClass::Planned) => 7,
+            (_, ReadClass::Maintenance) => 8,
         }
     }
 }

@@ -169,6 +169,7 @@ fn each_priority_excludes_the_lower_ones() {
         (Flow::Keys(ReadClass::Demand), SCAN_BYTES),
         (Flow::Keys(ReadClass::Recovery), KEY_BYTES),
         (Flow::Keys(ReadClass::Planned), KEY_BYTES),
+        (Flow::Scan(ReadClass::Planned), SCAN_BYTES),
         (Flow::Keys(ReadClass::Maintenance), KEY_BYTES),
         (Flow::Scan(ReadClass::Recovery), SCAN_BYTES),
         (Flow::Scrub, SCAN_BYTES),
