@@ -12,6 +12,8 @@ use tercet_resp::SLOT_COUNT;
 use crate::report::format_table;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+/// Rates are compared over this many samples.
+const RATE_SAMPLE_COUNT: usize = 10;
 /// Nodes that join or leave within this time of each other belong to one step.
 const MAX_STEP_SECONDS: f64 = 3.0;
 
@@ -85,6 +87,8 @@ pub struct MoveHistory {
     replicas: RoleHistory,
     /// The highest values of any sample.
     max_shape: Shape,
+    /// The operations per second of the busiest compute node, in each sample.
+    max_rates: Vec<u64>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -166,15 +170,16 @@ impl MoveHistory {
         max.ranges_per_owner = max.ranges_per_owner.max(shape.ranges_per_owner);
         max.storage_peer_count = max.storage_peer_count.max(shape.storage_peer_count);
         let rates = compute_nodes.iter().map(|node| node.operations_per_second);
+        let max_rate = rates.clone().max().unwrap_or(0);
+        self.max_rates.push(max_rate);
         let partial_count: u32 = owners.iter().map(|node| node.partly_resident_slot_count).sum();
         format!(
             "{seconds:6.1} s: {} of {} compute nodes have slots, {storage_count} storage nodes; \
              {pending_count} of {SLOT_COUNT} slots move, {} change replicas, {partial_count} are partly resident; \
-             {awaited_count} keys awaited; busiest node {} of {} ops/s; {:.1} ranges per owner, at most {} storage peers",
+             {awaited_count} keys awaited; busiest node {max_rate} of {} ops/s; {:.1} ranges per owner, at most {} storage peers",
             owners.iter().filter(|node| node.slot_count > 0).count(),
             owners.len(),
             slot_counts.in_replica_change,
-            rates.clone().max().unwrap_or(0),
             rates.sum::<u64>(),
             shape.ranges_per_owner,
             shape.storage_peer_count,
@@ -182,7 +187,12 @@ impl MoveHistory {
     }
 
     pub fn get_measurements(&self) -> Vec<(&'static str, f64)> {
+        let sums =
+            self.max_rates.chunks(RATE_SAMPLE_COUNT).map(|rates| rates.iter().sum::<u64>() as f64);
+        let peak_factor =
+            sums.clone().fold(0.0, f64::max) / sums.clone().next().unwrap_or(0.0).max(1.0);
         vec![
+            ("busiest node's peak over its initial rate", peak_factor),
             ("moves per slot", self.owners.count_moves_per_entry()),
             ("moves per replica", self.replicas.count_moves_per_entry()),
             ("most ranges per owner", self.max_shape.ranges_per_owner),

@@ -43,11 +43,10 @@ pub(super) const POPULATION_CASES: &[Case] = &[
     ("quarter-doubling", ALONE, "--resize 12/3@5s --disk-iops 3000 --memory-percent 25 --duration 4m"),
 ];
 
-/// The load grows tenfold in 90 s, and the nodes are added in four steps, each 30 s before they are needed.
 #[rustfmt::skip]
 pub(super) const LAUNCH_CASES: &[Case] = &[
-    ("game", ALONE, ""),
-    ("population", ALONE, "--population --players 200000"),
+    ("game", ALONE, "--players 20000000"),
+    ("population", ALONE, "--population --players 1000000"),
 ];
 
 #[rustfmt::skip]

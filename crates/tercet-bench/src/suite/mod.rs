@@ -105,13 +105,14 @@ impl SuiteConfig {
                     &mut add_result,
                 ),
                 Suite::Launch => self.run_cases(
-                    "--compute-nodes 3 --storage-nodes 3 --compute-threads 1 --rate 75000 \
+                    // A third of the time of a launch, and so a third of the data.
+                    "--compute-nodes 3 --storage-nodes 3 --compute-threads 1 --rate 50000 \
                      --disk-iops 3000 --scale-down 10 --leaderboard-members 100000 --threads 3 \
-                     --connections 150 --no-busy-poll --wait-for-successors --duration 4m \
-                     --ramp 1@30s,10@120s,10@150s,1@180s --phase steady@0s \
-                     --phase growth@15s --resize 9/6@15s --resize 15/6@40s --resize 21/12@60s \
-                     --resize 30/12@80s --phase peak@120s --phase shrinking@150s \
-                     --resize 15/12@170s --resize 3/3@185s --phase end@225s",
+                     --connections 150 --no-busy-poll --wait-for-successors --duration 11m \
+                     --ramp 1@50s,10@350s,10@440s,1@470s --phase steady@0s \
+                     --phase growth@20s --resize 9/6@20s --resize 15/6@110s --resize 21/12@180s \
+                     --resize 30/12@250s --phase peak@350s --phase shrinking@440s \
+                     --resize 3/3@470s --phase end@640s",
                     LAUNCH_CASES,
                     &mut add_result,
                 ),
