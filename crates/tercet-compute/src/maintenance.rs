@@ -145,7 +145,8 @@ async fn close_connections_without_leases(node: &'static Node) {
             tracing::warn!("closing client connections, because no slot has a lease");
             open_clients = node.clients.collect_all();
             // redis-rs spends one retry on each closed connection, and doubles its pause for each retry.
-            open_clients.retain(|client| !client.is_unused_follower_connection());
+            open_clients
+                .retain(|client| !client.is_on_follower_port() || client.is_follower_reader());
             node.continuity.connection_loss.store(Some(ConnectionLoss::Closure(read_time())));
             let slots = SlotRange::ALL.iter().filter(|&slot| node.slots.is_served(slot));
             slots.for_each(|slot| node.ownership.recoveries.begin_silent_outage(slot));

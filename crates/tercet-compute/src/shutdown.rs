@@ -21,7 +21,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const REDIRECT_IDLE_DURATION: Duration = Duration::from_secs(1);
 /// Some clients follow MOVED and never reload. StackExchange.Redis reloads at most every 5 s.
 const MAX_REDIRECT_DURATION: Duration = Duration::from_secs(7);
-/// Lettuce 6, whose commands are forwarded, reloads at most every 30 s.
+/// Lettuce 6, whose commands are forwarded, reloads at most every 30 s. So does GLIDE, which
+/// keeps reading from an unlisted replica until then.
 const MAX_FORWARDING_DURATION: Duration = Duration::from_secs(35);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -46,10 +47,16 @@ async fn shut_down(node: &Node) {
     node.continuity.is_stopping.store(true, Relaxed);
     let count_redirects = || node.statistics.collect_errors().get("MOVED").copied();
     let count_forwarded_commands = || node.tunnels.forwarded_command_count.load(Relaxed);
+    let find_last_replica_read = || {
+        let readers = node.clients.collect_all().into_iter();
+        let readers = readers.filter(|client| client.is_follower_reader());
+        readers.map(|client| client.activity.last_input_ns.get()).max()
+    };
     _ = tokio::join!(
         timeout(MAX_REDIRECT_DURATION, wait_until_constant(count_redirects)),
         timeout(MAX_REDIRECT_DURATION, wait_for_subscribers(node)),
         timeout(MAX_FORWARDING_DURATION, wait_until_constant(count_forwarded_commands)),
+        timeout(MAX_FORWARDING_DURATION, wait_until_constant(find_last_replica_read)),
     );
     _ = timeout(CLOSE_TIMEOUT, close_connections(node)).await;
     node.ownership.recoveries.notices.announce_exit().await;

@@ -259,10 +259,14 @@ impl Client {
         self.activity.has_watches.load(Relaxed)
     }
 
-    /// Libraries connect to every listed replica, also if they read only from primaries.
-    pub fn is_unused_follower_connection(&self) -> bool {
+    pub fn is_on_follower_port(&self) -> bool {
         matches!(self.endpoints.role, EndpointRole::Follower(_))
-            && !self.find_last_command().is_some_and(|spec| spec.is_pure_read())
+    }
+
+    /// Libraries connect to every listed replica, also if they read only from primaries.
+    pub fn is_follower_reader(&self) -> bool {
+        self.is_on_follower_port()
+            && self.find_last_command().is_some_and(|spec| spec.is_pure_read())
     }
 
     pub fn find_last_command(&self) -> Option<&'static CommandSpec> {

@@ -1,13 +1,24 @@
 //! How clients learn of read replicas.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, Value, wait_until};
+use tercet_testkit::{
+    Cluster, Connection, DEFAULT_TIMEOUT, ListedReplica, NodeIndex, Role, Value, wait_until,
+};
 
 use crate::support::Client;
 
 /// Above the latency at which a replica is unlisted, and far below that of a takeover.
 const READ_DELAY: Duration = Duration::from_millis(50);
+/// Longer than a stopping node waits for the clients of its own slots.
+const STALE_MAP_DURATION: Duration = Duration::from_secs(10);
+
+/// The port of `follower` for the key "a".
+fn find_replica(cluster: &Cluster, follower: NodeIndex) -> ListedReplica {
+    let node = cluster.node(follower);
+    let replicas = Connection::open(&node.address).unwrap().list_replicas("a");
+    replicas.into_iter().find(|replica| replica.zone == node.zone).unwrap()
+}
 
 #[test]
 fn each_follower_port_identifies_its_primary_and_its_zone() {
@@ -105,8 +116,7 @@ fn slow_follower_is_unlisted_and_redirects_its_clients() {
         cluster.wait_for_read_replicas();
         let (owner, follower) = (cluster.node(cluster.find_owner("a")), cluster.find_owner("b"));
         let mut writer = Connection::open(&owner.address).unwrap();
-        let mut replicas = writer.list_replicas("a").into_iter();
-        let replica = replicas.find(|replica| replica.zone == cluster.node(follower).zone).unwrap();
+        let replica = find_replica(&cluster, follower);
         let mut reader = Client::connect(&replica.address);
         wait_until("the follower redirects", DEFAULT_TIMEOUT, || {
             cluster.pause(follower);
@@ -122,5 +132,25 @@ fn slow_follower_is_unlisted_and_redirects_its_clients() {
         });
         let controllers = cluster.find_nodes(Role::Controller);
         !controllers.into_iter().any(|index| cluster.read_log(index).contains("is_down: true"))
+    });
+}
+
+#[test]
+fn stopping_follower_waits_for_a_reader_that_keeps_its_map() {
+    // On a loaded machine, the reads can pause for so long that the node takes them for ended.
+    Cluster::builder().read_replicas().retry_until("the follower keeps redirecting", |cluster| {
+        cluster.wait_for_read_replicas();
+        let follower = cluster.find_owner("b");
+        let mut reader = Connection::open(&find_replica(&cluster, follower).address).unwrap();
+        let reads = std::thread::spawn(move || {
+            let start_time = Instant::now();
+            while start_time.elapsed() < STALE_MAP_DURATION {
+                reader.try_call(["GET", "a"])?;
+                std::thread::sleep(READ_DELAY);
+            }
+            std::io::Result::Ok(())
+        });
+        cluster.terminate(follower);
+        reads.join().unwrap().is_ok()
     });
 }
