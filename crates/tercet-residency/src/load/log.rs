@@ -22,15 +22,17 @@ use crate::follower::Follower;
 const CATCH_UP_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// A claim reads the last records itself, so a stream can deliver them in few, large batches.
-const FOLLOW_INTERVAL_MS: u8 = 100;
+pub(crate) const FOLLOW_INTERVAL_MS: u8 = 100;
+/// A replica read has to pull the records that its stream has not delivered yet.
+pub(crate) const READ_REPLICA_INTERVAL_MS: u8 = 10;
 
 type Followed = BTreeMap<Slot, Arc<Destination>>;
 
 /// The demand for a stream of records, which lasts until its guard is dropped.
 #[derive(Clone)]
 pub(crate) struct Subscription {
-    /// The stream goes on after the end of the logs.
-    is_continuous: bool,
+    /// If set, the stream goes on after the end of the logs, with a batch this often.
+    interval_ms: Option<u8>,
     /// Set whenever the stream leaves records for [`Work::Apply`].
     has_backlog: Arc<AtomicBool>,
     cancellation: Shared<Abortable<Pending<()>>>,
@@ -39,10 +41,10 @@ pub(crate) struct Subscription {
 pub(crate) struct SubscriptionGuard(AbortHandle);
 
 impl Subscription {
-    pub fn new(is_continuous: bool, has_backlog: Arc<AtomicBool>) -> (Self, SubscriptionGuard) {
+    pub fn new(interval_ms: Option<u8>, has_backlog: Arc<AtomicBool>) -> (Self, SubscriptionGuard) {
         let (cancellation, handle) = abortable(pending());
         (
-            Self { is_continuous, has_backlog, cancellation: cancellation.shared() },
+            Self { interval_ms, has_backlog, cancellation: cancellation.shared() },
             SubscriptionGuard(handle),
         )
     }
@@ -69,9 +71,9 @@ impl<H: Host> Run<'_, H> {
         let mut followed = Followed::from_iter(destinations.map(|next| (next.slot, next.clone())));
         let starts = list_starts(&followed);
         let Some(&(slot, _)) = starts.first() else { return };
-        let operation = match subscription.is_continuous {
-            true => ReadOperation::FollowLog { starts, interval_ms: FOLLOW_INTERVAL_MS },
-            false => ReadOperation::ReadLog { starts, committed_only: true },
+        let operation = match subscription.interval_ms {
+            Some(interval_ms) => ReadOperation::FollowLog { starts, interval_ms },
+            None => ReadOperation::ReadLog { starts, committed_only: true },
         };
         // Falling behind would cost a reload, so a successor's reads are not maintenance. A handoff's
         // must not wait behind the scans of the interim owner, which it makes unnecessary.

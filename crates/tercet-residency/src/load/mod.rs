@@ -22,7 +22,9 @@ pub(crate) use self::hot_keys::HotKeySelection;
 pub use self::key::read_whole_key;
 pub(crate) use self::key::{KeyLoad, KeyResult, MemberRanges};
 pub(crate) use self::listing::Listing;
-pub(crate) use self::log::{Subscription, SubscriptionGuard};
+pub(crate) use self::log::{
+    FOLLOW_INTERVAL_MS, READ_REPLICA_INTERVAL_MS, Subscription, SubscriptionGuard,
+};
 pub(crate) use self::publishing::{Sweep, SweepSummary};
 use crate::follower::{Barrier, Follower};
 use crate::{MemoryStatus, Priority};

@@ -12,7 +12,10 @@ use tercet_log::Time;
 use super::LoadScheduler;
 use super::entry::Goal;
 use crate::Priority;
-use crate::load::{Destinations, Load, Subscription, SubscriptionGuard, Work};
+use crate::load::{
+    Destinations, FOLLOW_INTERVAL_MS, Load, READ_REPLICA_INTERVAL_MS, Subscription,
+    SubscriptionGuard, Work,
+};
 
 /// A stream that had to leave the nearest replica returns to it after at most this time.
 const MAX_STREAM_AGE: Duration = Duration::from_secs(30);
@@ -56,12 +59,14 @@ impl LoadScheduler {
                     && now < stream.start_time + MAX_STREAM_AGE
             })
         });
+        let interval_ms =
+            if self.serves_reads { READ_REPLICA_INTERVAL_MS } else { FOLLOW_INTERVAL_MS };
         for (group, (slots, _)) in groups {
             if self.log_streams.streams.contains_key(&group) {
                 continue;
             }
             let (subscription, guard) = Subscription::new(
-                self.log_streams.is_continuous,
+                self.log_streams.is_continuous.then_some(interval_ms),
                 self.log_streams.has_backlog.clone(),
             );
             let stream = LogStream { _guard: guard, slot_count: slots.len(), start_time: now };
