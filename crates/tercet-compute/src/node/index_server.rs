@@ -59,6 +59,9 @@ impl Node {
         loop {
             let slots = receiver.receive::<IndexProbe>().await?.decode_slots();
             let answer = self.read_indexes(slots.map_err(io::Error::other)?);
+            if !answer.unconfirmed_logs.is_empty() {
+                self.ownership.replicator.expedite_confirmations();
+            }
             answers.send(answer).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
         }
     }

@@ -238,6 +238,14 @@ impl Replicator {
         BatchScheduler::new(self.shared.clone())
     }
 
+    /// Sends the requested confirmations now, for requests that have already waited for a pace.
+    pub fn expedite_confirmations(&self) {
+        let leases = &self.shared.leases;
+        if leases.state.lock().holder.skip_pace(read_time()) {
+            leases.send_confirmation_round(Duration::ZERO);
+        }
+    }
+
     /// Whether any claim's lease lasts until `arrival` by this node's clocks.
     pub fn has_valid_lease(&self, arrival: ClockReading) -> bool {
         self.shared.leases.latest_lease.covers(arrival)

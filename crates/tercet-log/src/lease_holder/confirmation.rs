@@ -92,6 +92,15 @@ impl LeaseHolder {
         round
     }
 
+    /// Lets a round leave at `now`, unless it might cross zones. Returns whether it may.
+    pub fn skip_pace(&mut self, now: Time) -> bool {
+        let is_local = self.leases.values().all(|lease| lease.has_clock_agreement);
+        if is_local {
+            self.pace_time = self.pace_time.min(now + MAX_PACE_ADVANCE);
+        }
+        is_local
+    }
+
     /// Until this time a round has no targets, so a driver need not poll.
     pub fn get_earliest_round_time(&self) -> Time {
         Time(self.pace_time.0.saturating_sub(MAX_PACE_ADVANCE.as_nanos() as u64))
