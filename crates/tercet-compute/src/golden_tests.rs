@@ -4,6 +4,7 @@ use tercet_golden::Golden;
 
 use crate::acl::StoredUsers;
 use crate::metadata_encoding::encode_value;
+use crate::node::used_keys;
 use crate::pubsub::{BusMessage, FeedRequest, ShardMessage};
 use crate::script_store::Header;
 
@@ -19,7 +20,9 @@ fn golden_compute() {
         .add_message::<FeedRequest>("slots of a feed")
         .add_message::<ShardMessage>("shard message")
         .add_message::<crate::keyspace_calls::KeyspaceCall>("keyspace call")
-        .add_message::<Vec<crate::node::used_keys::UsedKeys>>("keys that a follower has read")
+        .add_message::<Vec<used_keys::UsedKeys>>("keys that a follower has read")
+        .add_message::<used_keys::MissingKeys>("used keys that an owner lacks")
+        .add_message::<used_keys::KeyNames>("names of those keys")
         .add_stored::<StoredUsers>("users")
         .add_stored::<std::collections::BTreeMap<String, String>>("settings")
         .add_stored::<Vec<(tercet_log::SlotRange, u32)>>("slot history")

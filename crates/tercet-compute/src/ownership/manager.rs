@@ -115,15 +115,10 @@ impl Manager {
                     }
                     events.drain(..).for_each(|event| self.handle_claim_event(event));
                 }
-                Some(demand) = demands.recv() => match demand {
-                    KeyDemand::LargeKey { slot, key, estimated_bytes, waiter } => {
-                        let waiter = Box::new(waiter);
-                        self.lifecycle.demand_key(read_time(), slot, key, estimated_bytes, waiter);
-                    }
-                    KeyDemand::HotKeys { slot, prefixes } => {
-                        self.lifecycle.demand_hot_keys(slot, prefixes);
-                    }
-                },
+                Some(KeyDemand { slot, key, estimated_bytes, waiter }) = demands.recv() => {
+                    let waiter = Box::new(waiter);
+                    self.lifecycle.demand_key(read_time(), slot, key, estimated_bytes, waiter);
+                }
                 Some(outcome) = self.loads.join_next() => {
                     self.lifecycle.handle_outcome(read_time(), outcome.expect("a panic aborts"));
                 }

@@ -69,11 +69,13 @@ const MAX_DEFAULT_THREAD_COUNT: usize = 4;
 /// Two per replica, so that the link stays busy while a stream connects or waits for the disk.
 const MIN_STREAM_COUNT: usize = 6;
 
-pub(crate) enum KeyDemand {
-    /// A command needs the key. `waiter` is dropped when the load has ended.
-    LargeKey { slot: Slot, key: Bytes, estimated_bytes: u64, waiter: oneshot::Sender<()> },
-    /// Followers read the keys with these hash prefixes.
-    HotKeys { slot: Slot, prefixes: Vec<u32> },
+/// A command needs a large key.
+pub(crate) struct KeyDemand {
+    pub slot: Slot,
+    pub key: Bytes,
+    pub estimated_bytes: u64,
+    /// Dropped when the load has ended.
+    pub waiter: oneshot::Sender<()>,
 }
 
 pub struct ResidencyManager {
@@ -212,9 +214,14 @@ impl ResidencyManager {
         *self.logs[usize::from(slot)].write() = log;
     }
 
+    /// Whether the first loading of an owned slot has not finished.
+    pub(crate) fn is_loading(&self, slot: Slot) -> bool {
+        self.loading_slots.read().contains(&slot)
+    }
+
     /// Whether a load is about to supply the large keys of `slot`, and so their names.
     pub(crate) fn is_loading_large_keys(&self, slot: Slot) -> bool {
-        !self.memory.is_nearly_full() && self.loading_slots.read().contains(&slot)
+        !self.memory.is_nearly_full() && self.is_loading(slot)
     }
 
     /// Loads a large key of an owned slot. The receiver is notified when the load has ended.
@@ -226,15 +233,9 @@ impl ResidencyManager {
     ) -> oneshot::Receiver<()> {
         let (key, (waiter, end)) = (Bytes::copy_from_slice(key), oneshot::channel());
         if self.check_loadable(slot, &key).is_ok() {
-            _ = self.demands.send(KeyDemand::LargeKey { slot, key, estimated_bytes, waiter });
+            _ = self.demands.send(KeyDemand { slot, key, estimated_bytes, waiter });
         }
         end
-    }
-
-    pub(crate) fn demand_hot_keys(&self, slot: Slot, prefixes: Vec<u32>) {
-        if !prefixes.is_empty() {
-            _ = self.demands.send(KeyDemand::HotKeys { slot, prefixes });
-        }
     }
 
     pub(crate) fn spawn_load(self: &Arc<Self>, load: Load, loads: &mut JoinSet<Outcome>) {

@@ -12,7 +12,8 @@ use tercet_log::message::{ReadClass, ReadTarget};
 use tercet_log::{HashRange, Slot};
 use tercet_residency::{Fetched, Follower, FollowerFetch, Host};
 use tokio::sync::oneshot;
-use tokio::task::{spawn_blocking, spawn_local};
+use tokio::task::spawn_local;
+use tokio::time::sleep;
 
 use super::ResidencyManager;
 use super::fetch_client::Recipient;
@@ -23,6 +24,7 @@ use crate::replication::read_time;
 const MAX_FETCH_COUNT: usize = 4096;
 /// For this long after a fetch has failed or found a large key, its reads go to the owner.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The wakers of each running fetch, or `None` after a failure.
 #[derive(Default)]
@@ -87,7 +89,7 @@ impl ResidencyManager {
         self.get_fetch_client().start_fetch(start_time, slot, class, operation, recipient);
         let response = receiver.await.expect("every fetch completes");
         self.metrics.replica_fetches.inc();
-        let fetched = match response {
+        let mut fetched = match response {
             Ok(Fetched::Effects { lsn, .. }) => {
                 match build_key(slot, response, HashRange::ALL).await {
                     Ok(FetchedKey::Small(loaded)) => Some((loaded, lsn)),
@@ -96,22 +98,24 @@ impl ResidencyManager {
             }
             _ => None,
         };
-        let (has_failed, manager, fetched_key) = (fetched.is_none(), self.clone(), key.clone());
-        // This can wait for the table's lock, apply records and free the table.
-        spawn_blocking(move || {
-            fetch.finish(&fetched_key, fetched);
-            let mut fetches = manager.replica_fetches.0.lock();
-            let wakers = match has_failed {
-                true => fetches.insert(fetched_key, None),
-                false => fetches.remove(&fetched_key),
-            };
-            drop(fetches);
-            wakers.into_iter().flatten().flatten().for_each(Waker::wake);
-        })
-        .await
-        .expect("a panic aborts");
+        let has_failed = fetched.is_none();
+        while let Some((loaded, lsn)) = fetched.take()
+            && let Err(loaded) =
+                fetch.try_add_key(&key, (loaded, lsn), |garbage| self.slots.drop_garbage(garbage))
+        {
+            fetched = Some((loaded, lsn));
+            sleep(LOCK_RETRY_INTERVAL).await;
+        }
+        if let Some(follower) = fetch.finish() {
+            self.slots.drop_garbage(Box::new(follower));
+        }
+        let wakers = match has_failed {
+            true => self.replica_fetches.0.lock().insert(key.clone(), None),
+            false => self.replica_fetches.0.lock().remove(&key),
+        };
+        wakers.into_iter().flatten().flatten().for_each(Waker::wake);
         if has_failed {
-            tokio::time::sleep(RETRY_DELAY).await;
+            sleep(RETRY_DELAY).await;
             self.replica_fetches.0.lock().remove(&key);
         }
     }

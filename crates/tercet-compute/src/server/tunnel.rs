@@ -42,9 +42,7 @@ pub(crate) async fn accept_peers(
             Service::MetadataQuery => _ = tokio::spawn(node.serve_metadata_query(connection)),
             Service::KeyspaceCheck => _ = tokio::spawn(node.serve_keyspace_check(connection)),
             Service::TopologyQuery => _ = tokio::spawn(serve_topology_query(node, connection)),
-            Service::UsedKeys => {
-                node.ownership.residency.loader_runtime.spawn(node.receive_used_keys(connection));
-            }
+            Service::UsedKeys => _ = spawn_local(node.receive_used_keys(connection)),
             Service::Script => _ = tokio::spawn(receive_script(&node.scripts.cache, connection)),
             // The grants that confirm its probes arrive on that thread.
             Service::ReadIndex => {

@@ -64,13 +64,18 @@ impl SlotTable {
         found
     }
 
+    /// One resident key with this hash prefix.
+    pub fn find_resident_key(&self, hash_prefix: u32) -> Option<&[u8]> {
+        self.find_prefix(&self.entries, hash_prefix)
+            .filter(|entry| entry.is_resident())
+            .map(Entry::key)
+    }
+
     /// Counts a use, or two if `is_reused`, of a resident key with this hash prefix. Returns whether
     /// there is one.
     pub fn record_prefix_use(&mut self, hash_prefix: u32, is_reused: bool, now_ms: u64) -> bool {
-        let entry =
-            self.find_prefix(&self.entries, hash_prefix).filter(|entry| entry.is_resident());
-        let position =
-            entry.and_then(|entry| self.find(self.hasher.hash_key(entry.key()), entry.key()));
+        let key = self.find_resident_key(hash_prefix);
+        let position = key.and_then(|key| self.find(self.hasher.hash_key(key), key));
         let Some(position) = position else { return false };
         (0..=u8::from(is_reused)).for_each(|_| self.entries[position].record_access(now_ms));
         true

@@ -15,7 +15,9 @@ use parking_lot::{
 use tercet_data::{Garbage, LoadedKey, SlotTable, Transaction, get_hash_prefix};
 use tercet_log::{LogPosition, Lsn, Record, SLOT_COUNT, Slot, Time};
 
-use super::{Barrier, Contents, Follower, MAX_BACKLOG_BYTES, ReadScope, Snapshot, State};
+use super::{
+    Barrier, Contents, Follower, MAX_BACKLOG_BYTES, MAX_INLINE_BYTES, ReadScope, Snapshot, State,
+};
 use crate::{ProbedIndex, Progress};
 
 /// Longer than a read or a batch of records holds the lock.
@@ -146,29 +148,41 @@ impl FollowerFetch {
         self.barrier.min_lsn
     }
 
-    /// Takes the key's state at a committed LSN, or `None` if the fetch has failed. The table knows the
-    /// key once it has reached that LSN. This waits for the lock and applies records. The scheduler
-    /// learns of a divergence from the table's stream.
-    pub fn finish(self, key: &[u8], fetched: Option<(LoadedKey, Lsn)>) {
-        let Self { follower, barrier } = self;
-        if let Some((loaded, lsn)) = fetched {
-            if let Some(state) = &mut *follower.state.write() {
-                state.fetched_keys.add_prefix(get_hash_prefix(state.table.hasher().hash_key(key)));
-                follower.has_fetched_keys.store(true, Relaxed);
-            }
-            let size_bytes = loaded.memory_bytes() as u64;
-            let contents = Contents::HotKeys(vec![(key.to_vec(), loaded)]);
-            _ = follower.add_snapshot(Snapshot {
-                contents,
-                min_lsn: lsn,
-                max_lsn: lsn,
-                size_bytes,
-            });
+    /// Takes the key's state at the committed `lsn`, unless the table is locked. The table knows the key
+    /// once it has reached `lsn`. It applies no record, so it stays at its read index.
+    pub fn try_add_key(
+        &self,
+        key: &[u8],
+        (loaded, lsn): (LoadedKey, Lsn),
+        drop_garbage: impl FnOnce(Box<dyn Send>),
+    ) -> Result<(), LoadedKey> {
+        let follower = &*self.follower;
+        let Some(mut guard) = follower.state.try_write_for(LOCK_TIMEOUT) else {
+            return Err(loaded);
+        };
+        // The records that the table has applied meanwhile are searched for the key.
+        let Some(state) = guard.as_mut().filter(|state| {
+            lsn >= state.position.lsn || state.retained_bytes as u64 <= MAX_INLINE_BYTES
+        }) else {
+            return Ok(());
+        };
+        state.fetched_keys.add_prefix(get_hash_prefix(state.table.hasher().hash_key(key)));
+        follower.has_fetched_keys.store(true, Relaxed);
+        let size_bytes = loaded.memory_bytes() as u64;
+        let contents = Contents::HotKeys(vec![(key.to_vec(), loaded)]);
+        let result =
+            (state.add_snapshot(Snapshot { contents, min_lsn: lsn, max_lsn: lsn, size_bytes }))
+                .and_then(|()| follower.advance_state(state, state.position.lsn));
+        // The scheduler learns of a divergence from the table's stream.
+        if result.is_err() {
+            drop_garbage(Box::new(guard.take()));
         }
-        drop(barrier);
-        if follower.has_records() {
-            _ = follower.apply_records();
-        }
+        Ok(())
+    }
+
+    /// Returns the table if the scheduler has dropped it meanwhile.
+    pub fn finish(self) -> Option<Follower> {
+        Arc::into_inner(self.follower)
     }
 }
 
@@ -232,8 +246,9 @@ impl Follower {
         }
     }
 
-    /// Whether [`Self::drop_cold_keys`] may have keys to drop although the list has not changed.
-    pub(crate) fn has_fetched_keys(&self) -> bool {
+    /// Whether reads have missed keys lately, which a check must drop even if the list is unchanged.
+    #[inline]
+    pub fn has_fetched_keys(&self) -> bool {
         self.has_fetched_keys.load(Relaxed)
     }
 }

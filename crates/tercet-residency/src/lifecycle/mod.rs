@@ -280,11 +280,6 @@ impl Lifecycle {
         self.scheduler.demand_key(now, slot, key, bytes, waiter);
     }
 
-    /// Followers read the keys with these hash prefixes, which an owned slot lacks.
-    pub fn demand_hot_keys(&mut self, slot: Slot, prefixes: Vec<u32>) {
-        self.scheduler.demand_hot_keys(slot, prefixes);
-    }
-
     pub fn get_status(&self) -> LoadStatus {
         self.scheduler.get_status()
     }

@@ -191,17 +191,6 @@ impl LoadScheduler {
         }
     }
 
-    /// Loads keys of an owned slot that only its followers read, unless it still lacks others.
-    pub fn demand_hot_keys(&mut self, slot: Slot, prefixes: Vec<u32>) {
-        if let Some(entry) = self.entries.get_mut(slot)
-            && entry.goal == Goal::Owned
-            && entry.is_loaded()
-            && entry.hot_keys.count_missing_keys() == 0
-        {
-            self.hot_keys.set_missing_prefixes(slot, entry, prefixes);
-        }
-    }
-
     /// Divides the memory for followed keys. Handoffs come first, since their slots are about to be owned.
     pub(super) fn fit_hot_keys(&mut self, memory: MemoryStatus, large_key_bytes: u64) {
         let mut budget_bytes = memory.get_followed_budget(self.hot_keys.active_bytes);

@@ -2,8 +2,11 @@
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, Value, wait_until};
+use tercet_testkit::{
+    Cluster, ClusterBuilder, ClusterClient, DEFAULT_TIMEOUT, Role, Value, wait_until,
+};
 
 use crate::support::Client;
 
@@ -16,7 +19,11 @@ struct Shard {
 
 impl Shard {
     fn start() -> Self {
-        let cluster = Cluster::builder().read_replicas().start();
+        Self::from_builder(Cluster::builder())
+    }
+
+    fn from_builder(builder: ClusterBuilder) -> Self {
+        let cluster = builder.read_replicas().start();
         cluster.wait_for_read_replicas();
         let owner = Client::connect_to_owner(&cluster, "a");
         let follower = Client::connect(&cluster.find_follower_address("a"));
@@ -140,7 +147,7 @@ fn follower_returns_no_expired_key_or_field() {
         ("HPEXPIRE {a}h 1 FIELDS 1 f", "[1]", "HKEYS {a}h", "['g']"),
     ] {
         shard.owner.assert_replies(write, reply);
-        std::thread::sleep(std::time::Duration::from_millis(3));
+        std::thread::sleep(Duration::from_millis(3));
         shard.follower.assert_replies(read, expected);
         shard.assert_local_replies(read, expected);
     }
@@ -208,16 +215,72 @@ fn reads_are_atomic_and_monotonic_while_the_slot_is_written_and_moves() {
 }
 
 #[test]
-fn keys_that_only_one_follower_reads_reach_the_other() {
+fn reads_go_on_without_errors_while_the_local_storage_or_the_other_follower_is_silent() {
     let mut shard = Shard::start();
-    let keys = Vec::from_iter((0..20).map(|index| format!("{{a}}{index}")));
-    // Only a share of the owner's data can be hot.
-    (0..1000).for_each(|index| shard.owner.send(&format!("SET {{a}}{index} 1")));
-    (0..1000).for_each(|_| shard.owner.assert_received("+OK"));
-    let nodes = shard.cluster.find_nodes(Role::Compute);
+    let (cluster, owner) = (&shard.cluster, shard.cluster.find_owner("a"));
+    let zone = shard.follower.call("CONFIG GET availability-zone").as_array().unwrap()[1].clone();
+    let silent_nodes = Vec::from_iter((0..cluster.nodes().len()).filter(|&index| {
+        let node = cluster.node(index);
+        match zone.as_str() == Some(&node.zone) {
+            true => node.role == Role::Storage,
+            false => node.role == Role::Compute && index != owner,
+        }
+    }));
+    assert_eq!(silent_nodes.len(), 2);
+    silent_nodes.into_iter().for_each(|node| cluster.pause(node));
+    for value in 1..20 {
+        // One key is followed, and the other is missed.
+        shard.owner.assert_replies(&format!("MSET a {value} {{a}}{value} {value}"), "+OK");
+        shard.follower.send(&format!("MGET a {{a}}{value}"));
+        // A replica that has become slow is unlisted.
+        let reply = format!("{:?}", shard.follower.receive()).replace('"', "");
+        assert!(reply == format!("[{value}, {value}]") || reply.starts_with("-MOVED"), "{reply}");
+    }
+}
+
+#[test]
+fn read_that_waits_for_a_silent_owner_sees_the_next_owners_write() {
+    let mut shard = Shard::start();
+    shard.owner.assert_replies("SET a old", "+OK");
+    shard.assert_local_replies("GET a", "'old'");
     let owner = shard.cluster.find_owner("a");
+    let mut replicas = shard.owner.0.list_replicas("a");
+    replicas.retain(|replica| replica.zone != shard.cluster.node(owner).zone);
+    let mut followers =
+        Vec::from_iter(replicas.iter().map(|replica| Client::connect(&replica.address)));
+    shard.cluster.pause(owner);
+    // One of the followers is promoted while its read waits.
+    followers.iter_mut().for_each(|follower| follower.send("GET a"));
+    let mut client =
+        ClusterClient::new(vec![replicas[0].address.clone()]).with_timeout(Duration::from_secs(1));
+    client.call_until_success(["SET", "a", "new"]);
+    shard.cluster.resume(owner);
+    for follower in &mut followers {
+        follower.send("GET a");
+        for values in [&["old", "new"][..], &["new"]] {
+            // Without a reply from the owner, a follower can only close the connection.
+            let Ok(reply) = follower.0.receive() else { break };
+            let is_redirect = format!("{reply:?}").starts_with("-MOVED");
+            assert!(
+                is_redirect || reply.as_str().is_some_and(|text| values.contains(&text)),
+                "{reply:?}"
+            );
+        }
+    }
+}
+
+/// The owner has only some of them in memory.
+#[test]
+fn keys_that_only_one_follower_reads_reach_the_other() {
+    let mut shard = Shard::from_builder(Cluster::builder().env("TERCET_MAX_MEMORY", "16MiB"));
+    let value = "v".repeat(20_000);
+    (0..1600).for_each(|index| shard.owner.send(&format!("SET {{a}}{index} {value}")));
+    (0..1600).for_each(|_| shard.owner.assert_received("+OK"));
+    let keys = Vec::from_iter((0..1600).step_by(80).map(|index| format!("{{a}}{index}")));
+    let (nodes, owner) = (shard.cluster.find_nodes(Role::Compute), shard.cluster.find_owner("a"));
     wait_until("both followers hold the keys", DEFAULT_TIMEOUT, || {
-        shard.follower.assert_replies(&format!("MGET {}", keys.join(" ")), "['1', ...");
+        keys.iter()
+            .for_each(|key| shard.follower.assert_replies(&format!("STRLEN {key}"), "20000"));
         let mut followers =
             nodes.iter().filter(|&&node| node != owner).map(|&node| shard.cluster.node(node));
         followers.all(|node| {

@@ -15,6 +15,7 @@ use tercet_pipeline::{
 };
 use tercet_residency::Follower;
 
+use self::prefetch::start_likely_fetches;
 use self::script::ReplicaScript;
 use super::SessionState;
 use super::dispatch::{Batch, Dispatch};
@@ -185,10 +186,11 @@ impl Batch {
         reads.start_request(end_offset, (received_length, self.arrival.monotonic), now);
         let (arrival, index_time) = (reads.get_arrival(), reads.get_index_time());
         let is_script = !matches!(spec.handler, Handler::Data(_)) && state.transaction.is_none();
+        // No read index can have been requested since this turn's input arrived.
+        let is_new = index_time == now;
         let result = match state.get_replica().reads.needs_owner() {
             true => Err(ReplicaObstacle::NeedsOwner),
-            // No read index can have been requested since this turn's input arrived.
-            false if index_time == now => Err(ReplicaObstacle::NoIndex),
+            false if is_new => Err(ReplicaObstacle::NoIndex),
             false if is_script => {
                 state.start_replica_script((slot, &follower), index_time, (spec, arguments))
             }
@@ -222,6 +224,9 @@ impl Batch {
             ReplicaStep::RequestIndex(time)
                 if node.read_indexes.request_index(slot, time, &state.client.waker).is_ok() =>
             {
+                if is_new {
+                    start_likely_fetches(node, slot, (spec, arguments));
+                }
                 state.request_later_indexes(later_input);
                 return Some(Dispatch::Wait(WaitReason::ReadIndex));
             }

@@ -43,6 +43,29 @@ fn visit_reads(
     length
 }
 
+/// Returns the number of the command's keys that the table lacks.
+fn start_fetches(
+    node: &Node,
+    (slot, follower): (Slot, &Arc<Follower>),
+    (spec, arguments): (&CommandSpec, &[&[u8]]),
+) -> usize {
+    let keys = find_missing_keys(follower, spec.get_keys(arguments).take(MAX_FETCH_COUNT));
+    keys.iter()
+        .for_each(|key| _ = node.ownership.residency.start_replica_fetch(slot, follower, key));
+    keys.len()
+}
+
+/// Lets a miss overlap the wait for its read index. That takes the table's lock once more, so it is done
+/// only for a slot that has had misses lately.
+#[inline]
+pub(super) fn start_likely_fetches(node: &Node, slot: Slot, call: (&CommandSpec, &[&[u8]])) {
+    if let Some(follower) = node.ownership.residency.find_follower(slot)
+        && follower.has_fetched_keys()
+    {
+        start_fetches(node, (slot, &follower), call);
+    }
+}
+
 impl SessionState {
     /// Requests the read indexes of `later_input`, so that a pipeline needs one round trip.
     #[inline]
@@ -50,7 +73,8 @@ impl SessionState {
         let (node, reads) = (self.node, &mut self.get_replica().reads);
         let Some((range, time)) = reads.find_unindexed_input() else { return };
         let mut previous_slot = None;
-        let length = visit_reads(node, &later_input[range.clone()], |slot, _, _| {
+        let length = visit_reads(node, &later_input[range.clone()], |slot, spec, arguments| {
+            start_likely_fetches(node, slot, (spec, arguments));
             if previous_slot.replace(slot) != Some(slot) {
                 _ = node.read_indexes.request_index(slot, time, Waker::noop());
             }
@@ -62,14 +86,10 @@ impl SessionState {
     /// The same for the keys that followed tables lack.
     pub(super) fn start_later_fetches(&mut self, later_input: &[u8]) {
         let (node, reads) = (self.node, &mut self.get_replica().reads);
-        let (residency, start, mut count) =
-            (&node.ownership.residency, reads.find_unfetched_input(), 0);
+        let (start, mut count) = (reads.find_unfetched_input(), 0);
         let length = visit_reads(node, &later_input[start..], |slot, spec, arguments| {
-            if let Some(follower) = residency.find_follower(slot) {
-                let keys =
-                    find_missing_keys(&follower, spec.get_keys(arguments).take(MAX_FETCH_COUNT));
-                keys.iter().for_each(|key| _ = residency.start_replica_fetch(slot, &follower, key));
-                count += keys.len();
+            if let Some(follower) = node.ownership.residency.find_follower(slot) {
+                count += start_fetches(node, (slot, &follower), (spec, arguments));
             }
             count < MAX_FETCH_COUNT
         });
