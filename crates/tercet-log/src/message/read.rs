@@ -95,7 +95,8 @@ pub enum ReadOperation {
     /// These requests are answered in order. Since cluster version 6.
     ReadRecentLog { starts: Vec<(ReadTarget, Lsn)> },
     /// Like a `Scan` of whole slots, for a new replica. It has `Blocks` in place of `Effects`, and
-    /// `SnapshotChecksum` before `SnapshotEnd`. Needs `SNAPSHOT_BLOCKS_VERSION`.
+    /// `SnapshotChecksum` before `SnapshotEnd`. It may wait for its turn, and starts with an empty `Blocks`.
+    /// Needs `SNAPSHOT_BLOCKS_VERSION`.
     ReadSnapshots { targets: Vec<ReadTarget> },
 }
 

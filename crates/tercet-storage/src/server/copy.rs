@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use tercet_engine::EngineError;
 use tercet_engine::fs::LocalFileSystem;
-use tercet_log::message::{ReadClass, ReadItem, ReadRequest, ReadResponse};
+use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadRequest, ReadResponse};
 use tercet_log::{NodeId, Record};
 use tercet_net::clock::read_wall_clock_ms;
 use tercet_net::{Connection, Service};
@@ -140,7 +140,10 @@ async fn receive_copy(
         receiver.handle_items(node, response.items, read_clock())?;
         let response_bytes = receiver.received_bytes() - previous_bytes;
         server.metrics.copied_bytes.inc_by(response_bytes as u64);
-        let is_slow = response_bytes == 0 && data_time.elapsed() >= SLOW_SNAPSHOT_DELAY;
+        let is_queued = receiver.received_bytes() == 0
+            && matches!(request.operation, ReadOperation::ReadSnapshots { .. });
+        let is_slow =
+            response_bytes == 0 && !is_queued && data_time.elapsed() >= SLOW_SNAPSHOT_DELAY;
         if response.is_last
             || receiver.has_reached_limit(node)?
             || !node.lock_replica().is_copy_active(id)

@@ -75,6 +75,8 @@ struct Server {
     catch_up_period: Mutex<copy::CatchUpPeriod>,
     /// When the last large response to a claim's copy request arrived. Locked while one is received.
     large_response_time: tokio::sync::Mutex<Option<Instant>>,
+    /// For the snapshots that this node sends.
+    snapshot_permits: tokio::sync::Semaphore,
     report_requested: Notify,
     /// The slots whose digests are compared again soon.
     suspect_slots: Mutex<BTreeSet<Slot>>,
@@ -161,6 +163,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
         disk,
         catch_up_period: Mutex::default(),
         large_response_time: Default::default(),
+        snapshot_permits: tokio::sync::Semaphore::new(read::MAX_SNAPSHOT_STREAM_COUNT),
         report_requested: Notify::new(),
         suspect_slots: Mutex::default(),
         peer_links: Mutex::default(),

@@ -64,6 +64,25 @@ pub(super) async fn accept_relay(
     Ok(())
 }
 
+/// Runs `exchange`, unless the stream's own reader disconnects first.
+pub(super) fn block_with_progress<T>(
+    pacer: &Pacer,
+    exchange: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let report_progress = async {
+        while pacer.pace_work(0).is_ok() {
+            sleep(PROGRESS_CHECK_INTERVAL).await;
+        }
+    };
+    Handle::current().block_on(async {
+        tokio::select! {
+            biased;
+            result = exchange => result,
+            () = report_progress => Err(io::ErrorKind::Interrupted.into()),
+        }
+    })
+}
+
 struct PeerStream {
     /// `Some` until it is sent.
     request: Option<ReadRequest>,
@@ -105,22 +124,6 @@ impl<'a> PeerStreams<'a> {
         let own_time = self.start_time.elapsed().saturating_sub(self.wait_durations.values().sum());
         let used_time = self.wait_durations.get(&peer).copied().unwrap_or_default();
         (min_wait + own_time * MAX_WAIT_FACTOR).saturating_sub(used_time)
-    }
-
-    /// Runs `exchange`, unless the stream's own reader disconnects first.
-    fn wait_for_peer<T>(&self, exchange: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-        let report_progress = async {
-            while self.pacer.pace_work(0).is_ok() {
-                sleep(PROGRESS_CHECK_INTERVAL).await;
-            }
-        };
-        Handle::current().block_on(async {
-            tokio::select! {
-                biased;
-                result = exchange => result,
-                () = report_progress => Err(io::ErrorKind::Interrupted.into()),
-            }
-        })
     }
 
     /// Returns the connection with the first response.
@@ -239,7 +242,8 @@ impl PeerReader for PeerStreams<'_> {
             let max_wait =
                 hedge_delay.map_or(Duration::MAX, |&delay| self.get_remaining_wait(peer, delay));
             let exchange = self.receive_response(peer, &mut stream);
-            let mut result = self.wait_for_peer(async { timeout(max_wait, exchange).await? });
+            let mut result =
+                block_with_progress(&self.pacer, async { timeout(max_wait, exchange).await? });
             *self.wait_durations.entry(peer).or_default() += wait_start.elapsed();
             if can_hedge && matches!(result, Ok(true)) {
                 self.slow_disk_peers.insert(peer);
@@ -269,7 +273,10 @@ impl PeerReader for PeerStreams<'_> {
         if self.server.suspect_slots.lock().insert(slot) {
             tracing::error!(slot, %peer, "a scan found that the slot's contents differ from the peer's");
             let request = ControlRequest::VerifySlot(slot);
-            _ = self.wait_for_peer(self.server.send_control_request(peer, None, &request));
+            _ = block_with_progress(
+                &self.pacer,
+                self.server.send_control_request(peer, None, &request),
+            );
         }
     }
 }

@@ -20,11 +20,14 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
 use super::fetch::FetchJob;
-use super::peer_reader::PeerStreams;
+use super::peer_reader::{PeerStreams, block_with_progress};
 use super::{Server, read_clock};
 use crate::scheduler::Flow;
 
 const MAX_STREAM_COUNT: usize = 16;
+/// For all peers together. More would be so slow that flushes outdate their positions, and that their
+/// readers give up.
+pub(super) const MAX_SNAPSHOT_STREAM_COUNT: usize = 6;
 const MAX_QUEUED_STREAM_RESPONSES: usize = 8;
 const MAX_PENDING_FETCHES: usize = 1024;
 /// A reader that accepts nothing for this long loses its threads and the files that it pins.
@@ -217,6 +220,19 @@ fn serve_stream(
             (&wait, move || thread.unpark()),
             send,
         );
+    }
+    let mut _permit = None;
+    if let ReadOperation::ReadSnapshots { targets } = &request.operation
+        && let Some(first) = targets.first()
+    {
+        if class == ReadClass::Planned {
+            let acquire =
+                async { server.snapshot_permits.acquire().await.map_err(io::Error::other) };
+            let Ok(permit) = block_with_progress(&pacer, acquire) else { return };
+            _permit = Some(permit);
+        }
+        let start = ReadItem::Blocks { slot: first.slot, blocks: Default::default() };
+        _ = send(ReadResponse::new(request_id, vec![start], false));
     }
     let mut peers = PeerStreams::new(&server, peer_class, pacer.clone());
     server.node.serve_paced_read(request, pacer, Some(&mut peers), send);
