@@ -7,7 +7,11 @@ use tercet_log::{NodeId, REPLICA_COUNT, SLOT_COUNT, SlotRange};
 use super::PlannerConfig;
 use crate::{LeaderCommand, Topology};
 
-/// Gives each compute node, and each storage node of each zone, one contiguous range. The error
+/// The replica sets of one storage node. Its rebuild reads from the disks of all of them, so three make
+/// it three times as fast on slow volumes (`journal/storage-rebuild.md`).
+const SETS_PER_NODE: usize = 3;
+
+/// Gives each compute node one contiguous range, and the storage nodes of a zone equal shares. The error
 /// says what the cluster still lacks.
 pub fn plan_bootstrap(
     config: &PlannerConfig,
@@ -57,10 +61,22 @@ pub fn plan_bootstrap(
     };
     let ranks: BTreeMap<_, _> = owners.iter().map(|&(_, id)| (id, get_rank_in_zone(id))).collect();
     owners.sort_by_key(|(_, id)| ranks[id]);
+    // An owner with more replica sets would send more messages, and fewer nodes would repeat peers.
+    let node_count = zones[0].len();
+    let is_spread = zones.iter().all(|nodes| nodes.len() == node_count)
+        && node_count >= 2 * SETS_PER_NODE - 1
+        && owners.len() >= node_count * SETS_PER_NODE;
     let placements = SlotRange::ALL.iter().map(|slot| {
-        let select_node =
-            |nodes: &Vec<(&str, NodeId)>| nodes[usize::from(slot) * nodes.len() / SLOT_COUNT].1;
-        (slot, (zones.each_ref().map(select_node), select_node(&owners)))
+        let select_index = |count: usize| usize::from(slot) * count / SLOT_COUNT;
+        let shift = match is_spread {
+            true => select_index(node_count * SETS_PER_NODE) % SETS_PER_NODE,
+            false => 0,
+        };
+        let replicas = std::array::from_fn(|zone_index| {
+            let nodes = &zones[zone_index];
+            nodes[(select_index(nodes.len()) + zone_index * shift) % nodes.len()].1
+        });
+        (slot, (replicas, owners[select_index(owners.len())].1))
     });
     Ok(LeaderCommand::Bootstrap(SlotRange::coalesce(placements)))
 }

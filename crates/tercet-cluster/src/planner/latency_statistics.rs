@@ -138,17 +138,20 @@ impl<'a> LatencyStatistics<'a> {
     }
 
     /// Whether the cause is likely to be in the node's slots or their replicas: it has them from a
-    /// degraded node that is fast without them, or most other users of the replicas are slow too.
+    /// degraded node that is fast without them, or most other users of one of its storage nodes are slow too.
     pub fn has_slow_slots(&self, sample: &NodeSample) -> bool {
         let placements = self.topology.slots.ranges().iter().map(|(_, placement)| placement);
-        placements.filter(|placement| placement.assigned_owner.node == sample.id).any(|placement| {
-            let source = placement.preferred_node;
-            let mut peers = self.liveness.find_connected_nodes(placement.replicas);
-            peers.retain(|&id| id != sample.id);
-            (self.topology.compute_nodes[&source].is_degraded
-                && !self.delayed_nodes.contains(&source))
-                || 2 * peers.iter().filter(|id| self.delayed_nodes.contains(id)).count()
-                    > peers.len()
+        let mut sources = placements
+            .filter(|placement| placement.assigned_owner.node == sample.id)
+            .map(|placement| placement.preferred_node);
+        let grantors = self.topology.get_lease_grantors(sample.id);
+        let mut reports = grantors.iter().filter_map(|&id| self.liveness.get_storage_report(id));
+        sources.any(|source| {
+            self.topology.compute_nodes[&source].is_degraded
+                && !self.delayed_nodes.contains(&source)
+        }) || reports.any(|report| {
+            let users = report.healthy.iter().map(|&(id, _)| id).filter(|&id| id != sample.id);
+            2 * users.clone().filter(|id| self.delayed_nodes.contains(id)).count() > users.count()
         })
     }
 

@@ -244,16 +244,6 @@ impl<'a> Liveness<'a> {
         self.reports.storage.get(&node).map(|(_, report)| &**report)
     }
 
-    /// The compute nodes that renew leases with a quorum of `replicas`, in ascending order.
-    pub fn find_connected_nodes(&self, replicas: ReplicaSet) -> Vec<NodeId> {
-        let reports = replicas.iter().filter_map(|&node| self.get_storage_report(node));
-        let mut nodes: Vec<_> =
-            reports.flat_map(|report| &report.healthy).map(|&(node, _)| node).collect();
-        nodes.sort_unstable();
-        let groups = nodes.chunk_by(NodeId::eq).filter(|group| group.len() >= QUORUM_SIZE);
-        groups.map(|group| group[0]).collect()
-    }
-
     /// Without it, missing renewals say nothing about a compute node.
     pub fn has_witness_quorum(&self) -> bool {
         self.witness_zones.is_quorum()

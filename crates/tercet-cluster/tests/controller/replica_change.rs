@@ -54,6 +54,21 @@ fn spreads_replicas_of_down_node_over_its_zone_after_delay() {
 }
 
 #[test]
+fn storage_node_has_six_peers_to_rebuild_from_and_each_owner_one_replica_set() {
+    let cluster = MockCluster::start(60, 30);
+    let topology = cluster.get_topology();
+    let placements = Vec::from_iter(topology.slots.ranges().iter().map(|(_, placement)| placement));
+    for &node in topology.storage_nodes.keys() {
+        let sets = placements.iter().map(|placement| placement.replicas);
+        let members = BTreeSet::from_iter(sets.filter(|set| set.contains(&node)).flatten());
+        assert_eq!(members.len(), 1 + 6);
+        assert!(cluster.count_slots(node).abs_diff(SLOT_COUNT / 10) <= 2);
+    }
+    let pairs = placements.iter().map(|placement| (placement.preferred_node, placement.replicas));
+    assert_eq!(BTreeSet::from_iter(pairs).len(), 60);
+}
+
+#[test]
 fn cancels_replacement_when_node_returns() {
     let mut cluster = MockCluster::start(3, 6);
     let original_slots = cluster.get_topology().slots.clone();
