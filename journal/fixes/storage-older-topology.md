@@ -32,3 +32,17 @@ discard their marks, as in a reboot, and the first claim needs all three. The ep
 **Tests.** `keys_survive_a_topology_from_before_their_replicas_moved`, `recovers_replicas_without_one_storage_node`, `selects_last_member_of_each_zone_once_two_zones_have_each_slot`.
 
 **Cost.** One Raft command and one subcommand. Nothing in normal operation.
+
+## After new epochs, and after another restart
+
+**Cause.** Each start of a compute node takes an epoch, even while no storage node runs. Enough of them hid the loss: the former replicas served the slots as empty, and the new ones deleted them.
+Separately, a node refused `tercet trust-disks` only in the run in which it took part in the recovery.
+
+**Fix.** A member of a served slot that finds it deleted on its disk starts the recovery too, whatever the epochs say. A starting node keeps a slot that is not its own until that slot has been claimed.
+The refusal of trust is stored in the identity file until every slot is verified, and covers `--trust-disk`. The last release ignores the added field.
+
+**Rejected.** Starting the recovery for any promise after the last served epoch. A power loss during a replica switch leaves such a promise in a healthy cluster, whose nodes would then wait for an operator.
+
+**Open.** A node that was replaced while it was down has deleted nothing: `replaced_nodes_serve_no_old_value_after_new_epochs`.
+
+**Tests.** `keys_survive_new_epochs_before_the_recovery`, `recovered_replica_is_not_trusted_after_another_restart`.

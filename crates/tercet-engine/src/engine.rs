@@ -173,6 +173,12 @@ impl<F: FileSystem> Engine<F> {
         self.shared.slots.get_log_state(slot)
     }
 
+    /// Whether the slot was removed, and has had no record since.
+    pub fn is_slot_removed(&self, slot: Slot) -> bool {
+        let state = &self.shared.slots.lock(slot).state;
+        state.generation != 0 && state.log.last_lsn == 0
+    }
+
     /// Extends WAL retention, for example while a peer is down, up to `max_retained_wal_bytes`.
     pub fn set_min_retained_wal_bytes(&self, byte_count: u64) {
         self.shared.min_retained_wal_bytes.set(byte_count);

@@ -210,3 +210,34 @@ fn newest_key_of_a_range_needs_one_read_however_often_it_was_rewritten() {
     assert_eq!(node.engine.get_statistics().run_read_bytes_total - before, 4096);
     assert_eq!(scanner.find_newest_key(&snapshot, HashRange::from_prefix(0, 28)).unwrap(), None);
 }
+
+/// A flush that goes wrong in the same way twice leaves such a file.
+#[test]
+fn wrong_value_under_a_valid_checksum_is_not_confirmed() {
+    let directory = tempfile::tempdir().unwrap();
+    let fs = tercet_engine::fs::LocalFileSystem::new(&directory).unwrap();
+    let mut node = TestNode::open(fs, EngineConfig::default()).unwrap();
+    node.commit(1, [encode_set("gold", b"1000-coins")]).unwrap();
+    node.flush();
+    let mut paths = std::fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.find(|path| path.to_str().unwrap().contains("/run-")).unwrap();
+    let mut contents = std::fs::read(&path).unwrap();
+    let value_offset = contents.windows(10).position(|window| window == b"1000-coins").unwrap();
+    // The value ends the first block. The other terms of its checksum stay the same.
+    let compute_checksum = |contents: &[u8]| crc_fast::crc32_iscsi(&contents[4..value_offset + 10]);
+    let old_checksum = compute_checksum(&contents);
+    contents[value_offset] = b'9';
+    let difference = (old_checksum ^ compute_checksum(&contents)).to_le_bytes();
+    contents.iter_mut().zip(difference).for_each(|(byte, bits)| *byte ^= bits);
+    std::fs::write(&path, contents).unwrap();
+
+    let request = create_request(1, select_key("gold", HashRange::ALL));
+    let mut fetch = node.engine.start_fetch(request).unwrap();
+    fetch.read_blocking();
+    let wrong_item =
+        ReadItem::Effects { slot: 1, effects: encode_set("gold", b"9000-coins").into() };
+    let is_served =
+        fetch.is_confirmed() && fetch.finish().is_some_and(|items| items[0] == wrong_item);
+    let outcome = (!is_served).then_some(());
+    tercet_testkit::expect_known_failure(outcome.ok_or("the wrong value is served".into()));
+}

@@ -73,7 +73,8 @@ impl Replica {
     pub fn handle_topology(&mut self, hostings: &[Hosting], down_nodes: Vec<NodeId>, now: Time) {
         // Most topologies change only owners, and appends wait while every slot is visited.
         let layout = merge_layout(hostings);
-        if self.has_topology && layout == self.layout && down_nodes == self.down_nodes {
+        let is_unchanged = layout == self.layout && down_nodes == self.down_nodes;
+        if self.has_topology && is_unchanged && !self.has_postponed_removal {
             return;
         }
         self.layout = layout;
@@ -81,11 +82,18 @@ impl Replica {
             let index = hostings.partition_point(|hosting| hosting.range.last < slot);
             hostings.get(index).is_some_and(|hosting| hosting.range.contains(slot))
         };
-        let removed_slots: Vec<Slot> = (self.slots.iter())
-            .filter(|state| state.role.is_some() || state.log.last_lsn > 0)
-            .map(|state| state.slot)
-            .filter(|&slot| !is_hosted(slot))
-            .collect();
+        let mut removed_slots = Vec::new();
+        self.has_postponed_removal = false;
+        for state in self.slots.iter().filter(|state| !is_hosted(state.slot)) {
+            let index = self.unclaimed_ranges.partition_point(|range| range.last < state.slot);
+            let is_unclaimed =
+                self.unclaimed_ranges.get(index).is_some_and(|range| range.contains(state.slot));
+            if state.role.is_some() || (state.log.last_lsn > 0 && !is_unclaimed) {
+                removed_slots.push(state.slot);
+            } else {
+                self.has_postponed_removal |= state.log.last_lsn > 0;
+            }
+        }
         let mut failed_nodes = down_nodes.clone();
         failed_nodes.retain(|node| !self.down_nodes.contains(node));
         self.down_nodes = down_nodes;
@@ -186,6 +194,12 @@ impl Replica {
     /// Reports that the disk counts as current, which may rest on an operator's statement.
     pub fn confirm_disk(&mut self) {
         self.is_disk_current = true;
+    }
+
+    /// `ranges`, in slot order, have no owner that has completed its claim. What the node found of them on
+    /// its disk is kept until they have one, because the controllers may have lost its move to this node.
+    pub fn set_unclaimed_ranges(&mut self, ranges: Vec<SlotRange>) {
+        self.unclaimed_ranges = ranges;
     }
 
     /// `nodes` are those whose disks have been replaced by empty ones.

@@ -42,7 +42,7 @@ use self::slot::{SlotMap, SlotReplica, WriteQueue};
 use self::witness::Witnesses;
 use crate::durable::{LogState, LogWrite, WitnessWrite};
 use crate::message::{ReplicaMessage, SlotProgress, Trust};
-use crate::{DiskMark, NodeId, Slot, Time};
+use crate::{DiskMark, NodeId, Slot, SlotRange, Time};
 
 const MAX_RESERVED_ACKNOWLEDGEMENTS: usize = 256;
 
@@ -122,6 +122,9 @@ pub struct Replica {
     layout: hosting::Layout,
     down_nodes: Vec<NodeId>,
     lost_nodes: Vec<NodeId>,
+    /// See [`Self::set_unclaimed_ranges`].
+    unclaimed_ranges: Vec<SlotRange>,
+    has_postponed_removal: bool,
     is_disk_current: bool,
     has_matching_mark: bool,
     is_superseded: bool,
@@ -163,6 +166,8 @@ impl Replica {
             layout: Vec::new(),
             down_nodes: Vec::new(),
             lost_nodes: Vec::new(),
+            unclaimed_ranges: Vec::new(),
+            has_postponed_removal: false,
             is_disk_current: false,
             has_matching_mark: false,
             is_superseded: false,

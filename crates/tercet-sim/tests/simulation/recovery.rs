@@ -553,3 +553,24 @@ fn owner_serves_after_more_withdrawals_than_reserved_epochs() {
         tercet_testkit::expect_known_failure(outcome.ok_or("the slot is not served".into()));
     });
 }
+
+/// The owner may count the learner only once the controller has recorded the switch.
+#[test]
+fn owner_without_controllers_survives_the_loss_of_a_replica_after_a_switch() {
+    run_script(|cluster, owner| {
+        cluster.inject_fault(A, Fault::EmptyDisk, SHORT);
+        assert!(cluster.run_until(TAKEOVER_TIMEOUT, |cluster| {
+            let placement = cluster.topology().slots.get(SLOT).unwrap();
+            let epoch = cluster.get_durable_log(B, SLOT).unwrap().promised_epoch;
+            placement.replica_change.is_some_and(|change| change.is_switching)
+                && epoch == placement.assigned_owner.epoch
+        }));
+        cluster.inject_fault(CONTROLLER, Fault::Kill, FOREVER);
+        cluster.run_for(SECOND);
+        assert!(cluster.can_serve_read(owner, SLOT));
+        cluster.inject_fault(C, Fault::Kill, FOREVER);
+        cluster.run_for(TAKEOVER_TIMEOUT);
+        let outcome = cluster.can_serve_read(owner, SLOT).then_some(());
+        tercet_testkit::expect_known_failure(outcome.ok_or("the slot is not served".into()));
+    });
+}

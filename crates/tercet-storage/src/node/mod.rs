@@ -233,6 +233,9 @@ impl<F: FileSystem> StorageNode<F> {
             return;
         }
         replica.set_snapshot_blocks(topology.get_cluster_version() >= SNAPSHOT_BLOCKS_VERSION);
+        let unclaimed =
+            topology.slots.ranges().iter().filter(|(_, placement)| !placement.is_claimed());
+        replica.set_unclaimed_ranges(unclaimed.map(|&(range, _)| range).collect());
         replica.set_lost_nodes(lost_nodes.map(|(&id, _)| id).collect());
         replica.handle_topology(&hostings, down_nodes, now);
     }

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tercet_cluster::{ClusterId, DiskInventory, StorageRegistration, Topology};
+use tercet_cluster::{ClusterId, DiskInventory, Placement, StorageRegistration, Topology};
 use tercet_engine::fs::{FileSystem, read_checked_file};
 use tercet_engine::{Engine, EngineError, LogWriter, Result, is_engine_file};
 use tercet_log::durable::LogState;
 use tercet_log::replica::BootHistory;
-use tercet_log::{DiskMark, Epoch, Incarnation, NodeId, SlotRange};
+use tercet_log::{DiskMark, Epoch, Incarnation, NodeId, Slot, SlotRange};
 
 use super::NodeOptions;
 use super::spare_file::write_with_spare_space;
@@ -132,6 +132,12 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
                 placement.map(|placement| placement.assigned_owner.epoch).unwrap_or_default();
             let reserved_count = placement.map_or(0, |_| topology.get_reserved_epoch_count());
             if promised_epoch.0.saturating_sub(epoch.0) <= reserved_count {
+                if result.is_ok() && placement.is_some_and(|p| self.has_given_away(id, slot, p)) {
+                    result = Err(anyhow::anyhow!(
+                        "the controllers have lost changes: slot {slot} has left this disk, but \
+                         their topology has it here; read docs/controller.md"
+                    ));
+                }
                 continue;
             }
             let description = format!(
@@ -148,6 +154,18 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
             }
         }
         result
+    }
+
+    /// Whether `placement` counts on this node for a slot that it has deleted. That shows a lost change
+    /// even after new epochs, which each start of a compute node causes.
+    fn has_given_away(&self, id: NodeId, slot: Slot, placement: &Placement) -> bool {
+        let is_loss_known = self.identity.may_replace_absent_node
+            || self.identity.boots.has_stale_slots()
+            || self.options.accepts_data_loss;
+        placement.replicas.contains(&id)
+            && placement.advertised_owner.is_some()
+            && !is_loss_known
+            && self.engine.is_slot_removed(slot)
     }
 
     pub fn build_inventory(&self) -> DiskInventory {

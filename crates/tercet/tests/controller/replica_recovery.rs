@@ -21,28 +21,48 @@ fn increment_keys(cluster: &Cluster, expected: i64) {
     }
 }
 
-/// Returns a cluster in which only the controllers run, its first storage nodes and the added ones.
-fn lose_scale_out() -> (Cluster, Vec<NodeIndex>, [NodeIndex; 3]) {
+/// Returns a cluster in which only the controllers run, which have lost `change`, and its first
+/// storage nodes. The keys had the value 1 before the change, and have 2.
+fn lose_change<T>(change: impl FnOnce(&mut Cluster) -> T) -> (Cluster, Vec<NodeIndex>, T) {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
     increment_keys(&cluster, 1);
     let (controllers, old_nodes) = (find_controllers(&cluster), cluster.find_nodes(Role::Storage));
     // The leader has every committed change.
     cluster.kill(controllers[0]);
     let old_contents = fs::read(get_database_path(&cluster, controllers[0])).unwrap();
-    let new_nodes = ["a", "b", "c"].map(|zone| cluster.add_node(Role::Storage, zone));
-    wait_for_status(&cluster, "half of the slots have moved", |status| {
-        status.is_serving
-            && status.slot_counts.in_replica_change == 0
-            && status.storage_nodes.iter().filter(|node| node.slot_count == 8192).count() == 6
-    });
+    let result = change(&mut cluster);
     increment_keys(&cluster, 2);
-    let other_nodes = (0..cluster.nodes().len()).filter(|&node| node != controllers[0]);
+    let other_nodes = (0..cluster.nodes().len()).filter(|&node| cluster.node(node).is_running());
     cluster.kill_nodes(&Vec::from_iter(other_nodes));
     for controller in controllers {
         fs::write(get_database_path(&cluster, controller), &old_contents).unwrap();
         cluster.restart(controller);
     }
-    (cluster, old_nodes, new_nodes)
+    (cluster, old_nodes, result)
+}
+
+/// Also returns the added storage nodes.
+fn lose_scale_out() -> (Cluster, Vec<NodeIndex>, [NodeIndex; 3]) {
+    lose_change(|cluster| {
+        let new_nodes = ["a", "b", "c"].map(|zone| cluster.add_node(Role::Storage, zone));
+        wait_for_status(cluster, "half of the slots have moved", |status| {
+            status.is_serving
+                && status.slot_counts.in_replica_change == 0
+                && status.storage_nodes.iter().filter(|node| node.slot_count == 8192).count() == 6
+        });
+        new_nodes
+    })
+}
+
+/// Each start of the compute node takes an epoch. The lost changes have taken fewer.
+fn pass_lost_epochs(cluster: &mut Cluster) {
+    for _ in 0..24 {
+        let status = wait_for_status(cluster, "a controller leads", |_| true);
+        cluster.restart(cluster.find_nodes(Role::Compute)[0]);
+        wait_for_status(cluster, "the slots have a new epoch", |next| {
+            next.ranges[0].epoch > status.ranges[0].epoch
+        });
+    }
 }
 
 fn wait_until_recovering(cluster: &Cluster) {
@@ -120,6 +140,64 @@ fn recovered_replica_is_not_trusted_after_another_restart() {
     wait_for_status(&cluster, "the verified disk can be trusted again", |status| {
         status.storage_nodes.iter().any(|node| node.address == address && node.boot_id.is_some())
     });
+}
+
+#[test]
+fn keys_survive_new_epochs_before_the_recovery() {
+    let (mut cluster, old_nodes, new_nodes) = lose_scale_out();
+    let compute_node = cluster.find_nodes(Role::Compute)[0];
+    pass_lost_epochs(&mut cluster);
+    new_nodes.iter().for_each(|&node| cluster.restart(node));
+    wait_for_status(&cluster, "the new nodes follow the old topology", |status| {
+        status.storage_nodes.iter().filter(|node| node.disk_total_bytes > 0).count() == 3
+    });
+    old_nodes.iter().for_each(|&node| cluster.restart(node));
+    wait_until_recovering(&cluster);
+
+    cluster.kill(compute_node);
+    cluster.kill_nodes(&new_nodes);
+    wait_for_status(&cluster, "no node reports", |status| {
+        status.compute_nodes.iter().all(|node| node.state == NodeState::Down)
+            && status.storage_nodes.iter().all(|node| node.disk_total_bytes == 0)
+    });
+    new_nodes.iter().for_each(|&node| cluster.restart(node));
+    cluster.run_command(&[
+        "recover-replicas",
+        "--storage-node-count=6",
+        "--controller-timeout=60s",
+    ]);
+    cluster.restart(compute_node);
+    increment_keys(&cluster, 3);
+}
+
+#[test]
+fn replaced_nodes_serve_no_old_value_after_new_epochs() {
+    let (mut cluster, old_nodes, ()) = lose_change(|cluster| {
+        for node in cluster.find_nodes(Role::Storage)[..2].to_vec() {
+            let (address, zone) =
+                (cluster.node(node).address.clone(), cluster.node(node).zone.clone());
+            cluster.kill(node);
+            let new_node = cluster.add_node(Role::Storage, &zone);
+            wait_for_status(cluster, "the new node takes the place of a down one", |status| {
+                let has_state = |address: &str, state| {
+                    let mut nodes = status.storage_nodes.iter();
+                    nodes.any(|node| node.address == address && node.state == state)
+                };
+                has_state(&address, NodeState::Down)
+                    && has_state(&cluster.node(new_node).address, NodeState::Up)
+            });
+            cluster.run_command(&["drain", &address, "--controller-timeout=60s"]);
+        }
+    });
+    pass_lost_epochs(&mut cluster);
+    old_nodes[..2].iter().for_each(|&node| cluster.restart(node));
+    let status = wait_for_status(&cluster, "the nodes serve or wait", |status| {
+        status.is_serving || status.problems.iter().any(|text| text.contains("recover-replicas"))
+    });
+    let has_old_value =
+        status.is_serving && cluster.connect().call_until_success(["GET", "key:0"]) == "1".into();
+    let outcome = (!has_old_value).then_some(());
+    tercet_testkit::expect_known_failure(outcome.ok_or("the old value is served".into()));
 }
 
 #[test]
