@@ -2,6 +2,7 @@
 
 mod cases;
 mod commands;
+mod leaderboard;
 
 use std::path::PathBuf;
 
@@ -12,6 +13,7 @@ use self::cases::{
     COLD_CASES, Case, LATENCY_CASES, LAUNCH_CASES, MEMORY_CASES, OVERLOAD_CASES, POPULATION_CASES,
     REBUILD_CASES, RECOVERY_CASES, TAKEOVER_CASES, THROUGHPUT_CASES,
 };
+use self::leaderboard::LEADERBOARD_CASES;
 use crate::experiment::{Experiment, System};
 use crate::plot::{draw_bars, draw_series};
 use crate::report::{Report, format_reports, format_summary, group_by_label, write_json};
@@ -37,6 +39,8 @@ enum Suite {
     Overload,
     /// Closed-loop throughput and operations per CPU-second
     Throughput,
+    /// The reads and writes of one hot sorted set, on its owner and with read replicas
+    Leaderboard,
     /// RAM per key or member
     Memory,
     /// Each command family on one event loop, as a ratio to the peers
@@ -147,6 +151,12 @@ impl SuiteConfig {
                 Suite::Throughput => {
                     self.run_cases("--duration 30s", THROUGHPUT_CASES, &mut add_result)
                 }
+                Suite::Leaderboard => self.run_cases(
+                    "--players 1 --leaderboards 1 --compute-nodes 1 --storage-nodes 3 \
+                     --compute-threads 8 --threads 12 --no-busy-poll",
+                    LEADERBOARD_CASES,
+                    &mut add_result,
+                ),
                 Suite::Memory => self.run_cases(
                     // Every system's jemalloc keeps the preload's freed buffers for 10 s.
                     "--compute-nodes 1 --connections 8 --warmup 12s --duration 1s",

@@ -1,5 +1,6 @@
 //! The `hot-leaderboard` workload: all operations use the first large leaderboard of `game`.
 
+use std::cell::RefCell;
 use std::num::NonZeroU32;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -14,6 +15,11 @@ use super::{IndexDistribution, Replies, Round, Routing, Workload, WorkloadConfig
 use crate::generator::Endpoint;
 
 const TOP_LENGTH: usize = 100;
+
+thread_local! {
+    /// The last reply whose entries were valid. Checking them takes longer than serving them.
+    static LAST_TOP: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
 
 #[derive(Debug)]
 pub(super) struct Operation {
@@ -78,11 +84,16 @@ impl Workload for HotLeaderboard {
     }
 
     fn check(&self, operation: &mut Operation, round: Round, replies: &mut Replies) -> Option<()> {
-        self.game.check(&mut operation.convert_to_game(), round, &mut replies.clone())?;
-        let is_top = match operation.action {
-            LeaderboardAction::GetRank => return Some(()),
-            action => matches!(action, LeaderboardAction::GetTop(_)),
-        };
+        let is_top = matches!(operation.action, LeaderboardAction::GetTop(_));
+        if !(is_top && LAST_TOP.with_borrow(|last| last == replies.0)) {
+            self.game.check(&mut operation.convert_to_game(), round, &mut replies.clone())?;
+            if is_top {
+                LAST_TOP.with_borrow_mut(|last| replies.0.clone_into(last));
+            }
+        }
+        if let LeaderboardAction::GetRank = operation.action {
+            return Some(());
+        }
         if is_top {
             replies.expect_array(2 * TOP_LENGTH)?;
             replies.read_string()?;
