@@ -247,14 +247,16 @@ impl SessionState {
         let (node, topology) = (self.node, self.node.controller.get_topology());
         let Some((_, first_slot, _)) = iter_requests(input).next() else {
             let primary = node.find_primary(self.client.endpoints.role);
+            if !topology.compute_nodes.contains_key(&primary) {
+                return Decision::Redirect(
+                    "the primary of this replica has left the cluster".into(),
+                );
+            }
+            // The slot only gives a failure its cause. A SCAN can go on after all slots have left.
             let ranges = topology.get_advertised_ranges();
-            return match ranges.iter().find(|range| range.1 == primary) {
-                // The slot only gives a failure its cause.
-                Some((range, _)) => {
-                    self.build_pipeline(topology, vec![(primary, spec, range.first, length)], input)
-                }
-                None => Decision::Redirect("the primary of this replica has no slots".into()),
-            };
+            let slot =
+                ranges.iter().find(|range| range.1 == primary).map_or(0, |range| range.0.first);
+            return self.build_pipeline(topology, vec![(primary, spec, slot, length)], input);
         };
         let reads =
             iter_requests(&input[..input.len().min(MAX_INLINE_COST)]).take(MAX_COMMAND_COUNT);

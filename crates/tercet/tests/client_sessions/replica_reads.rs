@@ -212,6 +212,7 @@ fn reads_are_atomic_and_monotonic_while_the_slot_is_written_and_moves() {
             check_reads(&mut follower);
         }
     });
+    Client::connect(&address).assert_replies("SCAN 0 COUNT 100000", "['0', ...");
 }
 
 #[test]
