@@ -17,6 +17,12 @@ pub trait MergeOutput {
         true
     }
 
+    /// Announces that the next effect is the current one of `cursor`, unchanged.
+    #[inline]
+    fn prepare_copy<F: FileSystem>(&mut self, _cursor: &mut Cursor<F>) -> Result<()> {
+        Ok(())
+    }
+
     fn add_effect(&mut self, effect: Effect<'_>);
 
     fn finish_key(&mut self, _key: &[u8]) {}
@@ -131,6 +137,7 @@ impl<F: FileSystem> Merger<'_, F> {
                 continue;
             }
             if is_reduced {
+                sink.output.prepare_copy(cursor)?;
                 sink.add_effect(cursor.effect());
             } else {
                 reducer

@@ -14,7 +14,7 @@ use crate::error::{EngineError, Result};
 use crate::fs::FileSystem;
 use crate::merge::{MergeOutput, merge_cursors};
 use crate::run::{
-    CHECKPOINT_LEVEL, CursorPool, MAX_RETAINED_BYTES, RunWriter, Section, SectionHeader,
+    CHECKPOINT_LEVEL, Cursor, CursorPool, MAX_RETAINED_BYTES, RunWriter, Section, SectionHeader,
 };
 use crate::selection::Selection;
 use crate::statistics::SharedU64;
@@ -76,7 +76,8 @@ impl<F: FileSystem> Engine<F> {
             limit: workspace.get_output_limit(&step.tasks),
             published: &shared.counters.step_output_bytes,
         };
-        let mut output = RunOutput { writer: RunWriter::create(shared)?, pace, size };
+        let (writer, block_bytes) = (RunWriter::create(shared)?, config.block_bytes);
+        let mut output = RunOutput { writer, block_bytes, pace, size };
         let mut pool = CursorPool::default();
         (pool.is_rereading, pool.pacer) = (true, self.step_pacer.clone());
         for task in &step.tasks {
@@ -242,11 +243,24 @@ impl Drop for OutputSize<'_> {
 
 struct RunOutput<'a, F: FileSystem> {
     writer: RunWriter<F>,
+    block_bytes: usize,
     pace: &'a mut dyn FnMut(usize),
     size: OutputSize<'a>,
 }
 
 impl<F: FileSystem> MergeOutput for RunOutput<'_, F> {
+    /// An effect that fills a block is not compressed again.
+    #[inline]
+    fn prepare_copy<G: FileSystem>(&mut self, cursor: &mut Cursor<G>) -> Result<()> {
+        let (key_hash, length) = (cursor.effect().key_hash, cursor.effect().encoded.len());
+        if length >= self.block_bytes
+            && let Some(stored) = cursor.get_compressed_effect()?
+        {
+            self.writer.start_compressed_block(key_hash, length, stored);
+        }
+        Ok(())
+    }
+
     #[inline]
     fn add_effect(&mut self, effect: Effect<'_>) {
         self.writer.add_effect(effect);

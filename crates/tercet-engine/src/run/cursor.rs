@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tercet_data::effect::{Effect, Opcode};
 use tercet_log::HashRange;
 
-use super::block::decode_block;
+use super::block::{HEADER_LENGTH, decode_block};
 use super::file::{MAX_RETAINED_BYTES, MIN_READAHEAD_BYTES};
 use super::{LargeKey, ReadBuffer, Section};
 use crate::error::Result;
@@ -67,6 +67,7 @@ impl CursorPool {
         buffers.direct.retained_start = if self.is_rereading { extent.start } else { u64::MAX };
         let mut cursor = Cursor {
             is_complete: section.base_lsn == 0,
+            block_offset: 0,
             next_block_offset: extent.start,
             end_offset: extent.end,
             section: Some(section),
@@ -111,6 +112,7 @@ pub struct Cursor<F: FileSystem> {
     /// Whether the effects were reduced with nothing older, and so hold no deletes.
     pub is_complete: bool,
     section: Option<Section<F>>,
+    block_offset: u64,
     next_block_offset: u64,
     /// No later block has an effect of the selection.
     end_offset: u64,
@@ -127,6 +129,7 @@ impl<F: FileSystem> Cursor<F> {
         let mut cursor = Self {
             is_complete,
             section: None,
+            block_offset: 0,
             next_block_offset: 0,
             end_offset: 0,
             buffers,
@@ -155,6 +158,19 @@ impl<F: FileSystem> Cursor<F> {
             body: slice((head.body_start, head.encoded.1)),
             encoded: slice(head.encoded),
         }
+    }
+
+    /// Returns the stored form of the current effect, if it has a compressed block to itself.
+    pub fn get_compressed_effect(&mut self) -> Result<Option<&[u8]>> {
+        let (offset, end, length) =
+            (self.block_offset, self.next_block_offset, self.buffers.block.len());
+        let is_whole_block = self.head.is_some_and(|head| head.encoded == (0, length));
+        let is_compressed = end - offset < length as u64;
+        let Some(section) = self.section.as_ref().filter(|_| is_whole_block && is_compressed)
+        else {
+            return Ok(None);
+        };
+        Ok(Some(&section.run.read_block(offset, end, &mut self.buffers.direct)?[HEADER_LENGTH..]))
     }
 
     /// The current effect's head, if the effect belongs to `key`.
@@ -246,7 +262,7 @@ impl<F: FileSystem> Cursor<F> {
         if !decode_block(block, &mut self.buffers.block) || self.buffers.block.is_empty() {
             return Err(section.run.create_error(offset, "invalid block contents"));
         }
-        self.next_block_offset = offset + block.len() as u64;
+        (self.block_offset, self.next_block_offset) = (offset, offset + block.len() as u64);
         self.decode_head(0)
     }
 

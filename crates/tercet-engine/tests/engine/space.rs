@@ -407,3 +407,21 @@ fn slot_with_updates_is_merged_early_and_alone() {
     }
     assert!(max_read_bytes <= 12 * 4096, "max_read_bytes {max_read_bytes}");
 }
+
+#[test]
+fn checkpoint_keeps_large_values_among_small_ones_intact_and_compressed() {
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), create_config()).unwrap();
+    let mut payloads = Vec::new();
+    for round in 0..6 {
+        let generate_set = |index: u64| {
+            let value = generate_bytes(round << 8 | index, [1, 300, 410, 5000][index as usize % 4]);
+            encode_set(&(index + 20 * round).to_string(), &value.repeat(10))
+        };
+        payloads.extend((0..100).map(generate_set));
+        node.commit(1, payloads[payloads.len() - 100..].to_vec()).unwrap();
+        node.flush();
+    }
+    let statistics = node.engine.get_statistics();
+    assert!(statistics.checkpoint_count > 0 && statistics.run_bytes < 600_000, "{statistics:?}");
+    assert!(node.read_keyspace(1).unwrap() == build_keyspace(&payloads.concat()));
+}
