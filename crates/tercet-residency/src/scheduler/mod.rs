@@ -366,7 +366,12 @@ impl LoadScheduler {
             if !needs_scan {
                 continue;
             }
-            let priority = if is_owned { Priority::OwnedScan } else { Priority::HandoffScan };
+            let priority = match is_owned {
+                true => Priority::OwnedScan,
+                // It replaces the handoff's reads of hot keys, and so precedes those of successors.
+                false if self.hot_keys.is_enabled => Priority::HandoffHotKeys,
+                false => Priority::HandoffScan,
+            };
             let range_count = small_bytes.div_ceil(self.config.bytes_per_scan);
             if range_count > 1 {
                 for range in HashRange::ALL.split(range_count.min(MAX_RANGES_PER_SLOT)) {
