@@ -201,6 +201,8 @@ pub struct Planner {
     freed_garbage_percent: u64,
     /// See [`Self::schedule_probe`] and [`Self::plan_probe`].
     next_probe_attempt: u64,
+    /// A large slot that is probed in vain counts as this many further probes.
+    excess_probe_count: u64,
     needs_probe: bool,
     /// The input of the running step, if it is a probe.
     probe_bytes: u64,
@@ -211,9 +213,11 @@ pub struct Planner {
 impl Planner {
     /// `attempt_count` counts the flushes that were due, even if they had nothing to write.
     pub fn schedule_probe(&mut self, attempt_count: u64, policy: SpacePolicy) {
-        let delay = if policy == SpacePolicy::Busy { BUSY_FLUSHES_PER_PROBE } else { 0 };
+        let interval = if policy == SpacePolicy::Busy { BUSY_FLUSHES_PER_PROBE } else { 1 };
+        let delay = interval * (1 + self.excess_probe_count) - 1;
         if attempt_count >= self.next_probe_attempt + delay {
             (self.next_probe_attempt, self.needs_probe) = (attempt_count + 1, true);
+            self.excess_probe_count = 0;
         }
     }
 
@@ -323,9 +327,8 @@ impl Planner {
         let margin_bytes = if probe_bytes > 0 { estimated_bytes / 4 } else { estimated_bytes };
         self.needs_probe |= freed_bytes > estimated_bytes + margin_bytes
             && freed_bytes > compute_budget(output_bytes, config, SpacePolicy::Idle) / 2;
-        // A large slot that is probed in vain counts as several probes.
         if !self.needs_probe {
-            self.next_probe_attempt +=
+            self.excess_probe_count +=
                 probe_bytes * PROBE_STEP_DIVISOR / config.compaction_step_bytes / 2;
         }
     }
@@ -417,9 +420,13 @@ impl Planner {
             GroupAction::Keep
         } else if is_long
             && can_wait
-            && exceeds_budget(scale(self.garbage.estimate_bytes(sections)), sections, config)
+            && exceeds_budget(
+                sum_disk_bytes(group).min(scale(self.garbage.estimate_bytes(sections))),
+                sections,
+                config,
+            )
         {
-            // With less garbage, this would write more than a merge and a later checkpoint.
+            // With a smaller group or less garbage, this would write more than a merge and a later checkpoint.
             GroupAction::Checkpoint
         } else if is_small || total_factor >= TOTAL_LIMITS.long {
             GroupAction::MergeLevel
