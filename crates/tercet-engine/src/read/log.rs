@@ -202,6 +202,7 @@ impl<F: FileSystem> Engine<F> {
         }
         let max_sorted_bytes = MAX_SORTED_BYTES.min(self.shared.config.memtable_bytes as usize / 4);
         let mut sorter = RecordSorter::default();
+        let get_first_position = || wal.get_segment_range().start * wal.segment_bytes;
         let result = loop {
             match reader.read_batch(end_position) {
                 Ok(Some(batch)) if !output.is_cancelled => decode_appends(batch)
@@ -223,6 +224,10 @@ impl<F: FileSystem> Engine<F> {
                         }
                         _ => {}
                     }),
+                // The slots whose records start later can still be read.
+                Ok(None) if reader.position < get_first_position() => {
+                    reader.position = get_first_position();
+                }
                 result => break result.map(drop),
             }
             if sorter.encoded.len() >= max_sorted_bytes {

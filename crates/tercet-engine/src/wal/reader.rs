@@ -104,7 +104,10 @@ impl<'a, F: FileSystem> WalReader<'a, F> {
             other => {
                 self.buffered_length = 0;
                 let name = format_name();
-                other.insert((number, self.wal.fs.open(&name).context("open", &name)?))
+                match self.wal.fs.open(&name) {
+                    Err(_) if self.wal.is_segment_gone(number) => return Ok(None),
+                    result => other.insert((number, result.context("open", &name)?)),
+                }
             }
         };
         let offset = (position % self.wal.segment_bytes) as usize;

@@ -72,6 +72,12 @@ impl<F: FileSystem> Wal<F> {
         self.first_segment.get()..self.end_segment.get()
     }
 
+    /// Whether the segment `number` has expired, or is being removed or recycled just now.
+    pub(super) fn is_segment_gone(&self, number: u64) -> bool {
+        let _guard = self.change_lock.lock();
+        number < self.first_segment.get()
+    }
+
     /// The number of spares grows with the log, so that a new node uses little disk.
     fn needs_spare(&self) -> bool {
         let position = self.durable_position.get();

@@ -316,6 +316,37 @@ fn read_log_ends_although_a_flush_completes_during_each_pass() {
 }
 
 #[test]
+fn segments_that_expire_during_a_pass_fail_only_their_own_slots() {
+    let config = EngineConfig { max_retained_wal_bytes: u64::MAX, ..EngineConfig::minimal() };
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), config).unwrap();
+    node.engine.set_min_retained_wal_bytes(u64::MAX);
+    for slot in [0; 40].into_iter().chain([1]) {
+        node.commit(slot, [encode_set("key", &generate_bytes(0, 100))]).unwrap();
+        node.commit(2, [encode_set("key", b"value")]).unwrap();
+    }
+    node.flush();
+    // This indexes the segments for the next read.
+    assert!(collect_log(&node.engine, &[(0, 1)], true)[&0].1);
+    let engine = node.engine.clone();
+    let read_count = std::sync::atomic::AtomicUsize::new(0);
+    let pacer = Pacer::new(move |_| {
+        // Up to eight reads are for the last segment, which has no index yet.
+        if read_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed) == 10 {
+            engine.set_min_retained_wal_bytes(0);
+            while engine.run_wal_step().unwrap() {}
+        }
+        ControlFlow::Continue(())
+    });
+    let mut ends = Vec::new();
+    node.engine.read_log(&[(0, 1), (1, 1)], true, &pacer, &mut |item| {
+        ends.extend((!matches!(item, ReadItem::Records(_))).then_some(item));
+        ControlFlow::Continue(())
+    });
+    assert!(ends.contains(&ReadItem::Failed { slot: 0, error: ReadError::TooOld }), "{ends:?}");
+    assert!(ends.contains(&ReadItem::LogEnd { slot: 1, commit_lsn: 2 }), "{ends:?}");
+}
+
+#[test]
 fn read_log_accepts_unaligned_scan_read_bytes() {
     let config = EngineConfig {
         max_retained_wal_bytes: u64::MAX,
