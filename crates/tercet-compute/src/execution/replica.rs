@@ -113,10 +113,10 @@ impl<'a> ReplicaExecution<'a> {
         has_valkey_json_replies: bool,
         budget: &mut usize,
     ) -> Result<(), ReplicaObstacle> {
-        // SORT_RO reads keys that it does not declare.
+        // SORT_RO reads keys that it does not declare, and only the owner knows of all uses of a key.
         if (spec.flags.contains(CommandFlags::READONLY) && !spec.is_pure_read())
             || spec.is_write()
-            || spec.name == "sort_ro"
+            || matches!(spec.name, "sort_ro" | "object|idletime" | "object|freq")
         {
             return Err(ReplicaObstacle::NeedsOwner);
         }

@@ -95,6 +95,7 @@ fn owner_answers_what_a_follower_cannot() {
     for (commands, expected) in [
         ("GET a\nPFCOUNT {a}p\nGET a", "'1' | 2 | '1'"),
         ("SORT_RO {a}l", "['1', '2']"),
+        ("OBJECT IDLETIME {a}l", "..."),
         ("BITCOUNT {a}s", "4"),
         ("MULTI\nGET a\nPFCOUNT {a}p\nEXEC", "+OK | +QUEUED | +QUEUED | ['1', 2]"),
         ("EVAL_RO \"redis.call('GET', 'a') return #redis.call('TIME')\" 1 a", "2"),
