@@ -9,15 +9,11 @@ use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tercet_cluster::{MAX_REPLICA_READ_LATENCY, ReadReplica};
+use tercet_cluster::ReadReplica;
 use tercet_log::NodeId;
 
 /// A node has one primary in each other zone, unless its own zone has fewer nodes.
 const MAX_PORT_COUNT: usize = 16;
-/// One slow sample can be a pause of the process.
-const MIN_SLOW_SAMPLE_COUNT: u32 = 3;
-/// Samples without a read, after which a node no longer counts as slow.
-const MAX_EMPTY_SAMPLE_COUNT: u32 = 20;
 
 #[derive(Default)]
 struct Port {
@@ -48,11 +44,17 @@ pub(crate) struct FollowerPorts {
     ports: [Port; MAX_PORT_COUNT],
     /// Of the reads since the last sample.
     min_latency_ns: AtomicU64,
+    are_reads_slow: AtomicBool,
 }
 
 impl FollowerPorts {
     pub fn new(own_id: NodeId) -> Self {
-        Self { own_id, ports: Default::default(), min_latency_ns: u64::MAX.into() }
+        Self {
+            own_id,
+            ports: Default::default(),
+            min_latency_ns: u64::MAX.into(),
+            are_reads_slow: false.into(),
+        }
     }
 
     fn iter_open_ports(&self) -> impl Iterator<Item = &Port> {
@@ -138,31 +140,13 @@ impl FollowerPorts {
         let latency_ns = self.min_latency_ns.swap(u64::MAX, Relaxed);
         (latency_ns != u64::MAX).then(|| Duration::from_nanos(latency_ns))
     }
-}
 
-/// Decides whether replica reads are slow, whatever the cause: the node's load, its links or storage.
-/// It uses the fastest read of each sample, which one client's long pipeline or costly command leaves low.
-#[derive(Default)]
-pub(crate) struct SlowReadDetector {
-    slow_count: u32,
-    empty_count: u32,
-}
-
-impl SlowReadDetector {
-    pub fn add_sample(&mut self, min_latency: Option<Duration>) {
-        (self.slow_count, self.empty_count) = match min_latency {
-            Some(latency) if latency > MAX_REPLICA_READ_LATENCY => {
-                (self.slow_count.saturating_add(1), 0)
-            }
-            None if self.empty_count < MAX_EMPTY_SAMPLE_COUNT => {
-                (self.slow_count, self.empty_count + 1)
-            }
-            _ => (0, 0),
-        };
+    pub fn set_reads_slow(&self, is_slow: bool) {
+        self.are_reads_slow.store(is_slow, Relaxed);
     }
 
-    pub fn is_slow(&self) -> bool {
-        self.slow_count >= MIN_SLOW_SAMPLE_COUNT
+    pub fn are_reads_slow(&self) -> bool {
+        self.are_reads_slow.load(Relaxed)
     }
 }
 
@@ -196,19 +180,5 @@ mod tests {
         assert!(assign_ports(&ports, &[2, 4], &[], &[]).is_empty());
         assert_eq!(ports.find_primary(101), Some(NodeId(4)));
         assert!(!ports.is_listed(101) && ports.list_warm_replicas().is_empty());
-    }
-
-    #[test]
-    fn only_repeated_slow_samples_count() {
-        let (slow, fast) = (Some(2 * MAX_REPLICA_READ_LATENCY), Some(Duration::ZERO));
-        let mut detector = SlowReadDetector::default();
-        for sample in [slow, slow, fast, slow, None, slow] {
-            detector.add_sample(sample);
-            assert!(!detector.is_slow());
-        }
-        detector.add_sample(slow);
-        assert!(detector.is_slow());
-        (0..=MAX_EMPTY_SAMPLE_COUNT).for_each(|_| detector.add_sample(None));
-        assert!(!detector.is_slow());
     }
 }

@@ -60,6 +60,7 @@ mod shutdown;
 mod slot_history;
 pub mod slot_store;
 pub mod slots;
+mod slow_replica_reads;
 mod standby;
 mod statistics;
 mod tracking;

@@ -22,6 +22,7 @@ use crate::node::Node;
 use crate::replica_endpoint::advertise_port;
 use crate::replication::{read_clocks, read_time};
 use crate::server::{ClientListener, accept_peers};
+use crate::slow_replica_reads::detect_slow_replica_reads;
 use crate::statistics::Total;
 use crate::tracking::TrackingLimits;
 use crate::worker::Worker;
@@ -76,6 +77,7 @@ pub(crate) fn spawn_tasks(
     node.ownership.residency.loader_runtime.spawn(node.report_used_keys());
     spawn_local(expire_keys(worker));
     spawn_local(measure_command_rate(node));
+    spawn_local(detect_slow_replica_reads(node));
     spawn_local(trim_slots(node));
     spawn_local(close_connections_without_leases(node));
     spawn_local(close_idle_connections(node));

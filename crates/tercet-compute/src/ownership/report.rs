@@ -18,7 +18,7 @@ use tercet_log::{NodeId, SLOT_COUNT, SlotRange};
 use tokio::sync::watch;
 
 use super::drain::ReleaseDelays;
-use crate::follower_ports::{FollowerPorts, SlowReadDetector};
+use crate::follower_ports::FollowerPorts;
 use crate::replication::Replicator;
 use crate::residency::ResidencyManager;
 use crate::slot_store::SlotStore;
@@ -55,12 +55,9 @@ impl Reporter {
         let mut operation_counts = vec![0; SLOT_COUNT];
         let mut round_trips = RoundTripWindow::default();
         let mut storage_delays = BTreeMap::new();
-        let mut replica_reads = SlowReadDetector::default();
         loop {
             let (start, refused_count) = (Instant::now(), self.residency.get_refused_fetch_count());
-            let latencies = self
-                .sample_latencies(&mut round_trips, &mut storage_delays, &mut replica_reads)
-                .await;
+            let latencies = self.sample_latencies(&mut round_trips, &mut storage_delays).await;
             let elapsed_seconds = start.elapsed().as_secs_f64();
             let mut slots = Vec::new();
             let ranges = self.controller.get_topology().slots.project(|placement| {
@@ -115,7 +112,7 @@ impl Reporter {
                 is_brief: false,
                 is_release_delayed: self.release_delays.is_delayed(),
                 read_replicas: self.follower_ports.list_warm_replicas(),
-                are_replica_reads_slow: replica_reads.is_slow(),
+                are_replica_reads_slow: self.follower_ports.are_reads_slow(),
                 certificates: self.controller.describe_certificates(),
             });
         }
@@ -127,9 +124,8 @@ impl Reporter {
         &self,
         round_trips: &mut RoundTripWindow,
         storage_delays: &mut BTreeMap<NodeId, LatencyWindow>,
-        replica_reads: &mut SlowReadDetector,
     ) -> Vec<Duration> {
-        let was_replica_slow = replica_reads.is_slow();
+        let was_replica_slow = self.follower_ports.are_reads_slow();
         let (mut latencies, was_release_delayed) = (Vec::new(), self.release_delays.is_delayed());
         for sample_count in 1..=SAMPLES_PER_REPORT {
             tokio::time::sleep(ROUND_TRIP_SAMPLE_INTERVAL).await;
@@ -140,9 +136,8 @@ impl Reporter {
                 latencies.append(&mut sample);
             }
             self.sample_storage_delays(storage_delays);
-            replica_reads.add_sample(self.follower_ports.take_min_latency());
             if round_trips.add_sample(self.collect_zone_round_trips())
-                || (replica_reads.is_slow() && !was_replica_slow)
+                || (self.follower_ports.are_reads_slow() && !was_replica_slow)
                 || (self.release_delays.is_delayed() && !was_release_delayed)
             {
                 break;
