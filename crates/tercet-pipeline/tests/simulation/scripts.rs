@@ -254,7 +254,9 @@ fn transaction_without_its_usual_watch_fails_once_after_a_move() {
 #[test]
 fn error_of_a_refused_message_awaits_the_end_of_its_pipeline() {
     let mut run = Run::new(GO_REDIS);
-    run.start_fault(LongScript, 0, 1000).send(&[(Write, 0)]).advance(90).send(&[(Write, 0)]);
-    run.advance(20).send(&[(Publish, 0)]).advance(30).assert_codes("BUSY BUSY");
+    run.start_fault(LongScript, 0, 1000).send(&[(Write, 0), (Publish, 0)]).advance(90);
+    // A partial request keeps the pipeline from ending until its barrier has released the replies.
+    run.inputs.push(Input::Fragment);
+    run.advance(140).send(&[(Publish, 0)]).advance(30).assert_codes("BUSY BUSY");
     run.advance(30).assert_codes("BUSY");
 }
