@@ -5,6 +5,7 @@
 //! nothing, and deferred connections get only a share of the loop's time.
 
 use std::task::Context;
+use std::time::Duration;
 
 use tercet_log::Time;
 use tokio::time::Instant;
@@ -12,6 +13,10 @@ use tokio::time::Instant;
 use super::{Phase, Queue, Reactor};
 use crate::event_loops::take_has_slept;
 use crate::replication::read_time;
+
+/// Records and acknowledgements travel between rounds, and a commit times out after 3 s. A shorter limit
+/// lowers the goodput of pipelines (`journal/load-shedding.md`).
+const MAX_ROUND_DURATION: Duration = Duration::from_millis(200);
 
 impl Reactor {
     #[inline]
@@ -36,11 +41,14 @@ impl Reactor {
     ) {
         // An event's wait counts from its collection.
         while self.is_overloaded && self.collect_events(context) {}
-        // Only requests that have not started can be shed, so all waiting must be theirs. The round ends
-        // after one time slice all the same, since records and acknowledgements travel between rounds.
-        self.serve_queue(Queue::Woken, coalescing_deadline);
-        if !self.is_queue_empty(Queue::Woken) {
-            return;
+        // Only requests that have not started can be shed, so all waiting must be theirs.
+        while !self.is_queue_empty(Queue::Woken) {
+            self.serve_queue(Queue::Woken, coalescing_deadline);
+            if !self.is_queue_empty(Queue::Woken)
+                && read_time() >= self.round_time + MAX_ROUND_DURATION
+            {
+                return;
+            }
         }
         self.defer_connections();
         if self.is_queue_empty(Queue::Ready) && self.find_deferred_time().is_some() {
