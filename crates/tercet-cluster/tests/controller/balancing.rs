@@ -177,6 +177,28 @@ fn does_not_count_imbalance_during_failure() {
 }
 
 #[test]
+fn node_that_stays_saturated_gives_away_up_to_half_of_its_share_unless_many_are() {
+    for (saturated_count, seconds, expected) in
+        [(1, 10, 99..101), (1, 400, 45..60), (4, 400, 99..101)]
+    {
+        let mut cluster = MockCluster::start(12, 6);
+        cluster.add_data();
+        let nodes = find_up_nodes(&cluster);
+        let set_saturated = |cluster: &mut MockCluster, is_saturated| {
+            for &node in &nodes[..saturated_count] {
+                cluster.get_node_mut(node).is_saturated = is_saturated;
+            }
+        };
+        set_saturated(&mut cluster, true);
+        cluster.run_for(seconds * SECOND);
+        set_saturated(&mut cluster, false);
+        cluster.assert_no_slot_moves(120 * SECOND);
+        let percent = cluster.count_slots(nodes[0]) * 12 * 100 / SLOT_COUNT;
+        assert!(expected.contains(&percent), "{percent}% with {saturated_count} saturated nodes");
+    }
+}
+
+#[test]
 fn balances_once_membership_settles() {
     let mut cluster = MockCluster::start(12, 6);
     let added_nodes = ZONES.repeat(2).into_iter().map(|zone| {
