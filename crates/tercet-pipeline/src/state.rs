@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tercet_commands::{CommandError, CommandResult, CommandSpec, Handler, Refusal, ServerCommand};
 use tercet_log::{Slot, Time};
 
+use crate::ClientProfile;
 use crate::order::{ExecutedWrites, MAX_SEGMENT_GAP, Refusals};
 use crate::replay::Replay;
 use crate::retry_window::{LATE_WRITE_HOLD_DURATION, RetryWindow, SCATTER_REPORT_TIMEOUT};
@@ -289,6 +290,19 @@ impl PipelineState {
         if let (Some(_), &Refusal::Moved { slot, .. }) = (scope, cause) {
             self.route.record_redirect(slot, now);
             self.refusals.must_withhold_redirect |= profile.reorders_on_first_redirect;
+        }
+    }
+
+    /// Call after [`Self::refuse`] if storage had no capacity for a fetch. A cold node has thousands of
+    /// those per second, and errors that awaited the gap would hold all connections of a pool.
+    pub fn handle_refused_fetch(
+        &mut self,
+        profile: &ClientProfile,
+        slot: Slot,
+        is_dispatched_again: bool,
+    ) {
+        if !profile.retries_at_once {
+            self.refusals.release_error(slot, is_dispatched_again);
         }
     }
 

@@ -59,6 +59,8 @@ pub enum FetchError {
     Unavailable,
     /// The expected wait is too long for a connection that other slots share.
     Overloaded,
+    /// The same for the load of a large key.
+    SlowLoad,
     /// The slot has a later epoch.
     Fenced,
     /// The key is needed whole, and does not fit in the node's memory.

@@ -99,7 +99,7 @@ impl ResidencyManager {
             return self.check_loadable(*slot, ticket.key());
         }
         if !self.is_load_short(estimated_bytes, 1) {
-            return Err(FetchError::Overloaded);
+            return Err(FetchError::SlowLoad);
         }
         let deadline = Instant::now() + LOAD_TIMEOUT;
         let wait_for_end = || fetch.wait_for_progress(Progress::Large { estimated_bytes });
@@ -107,7 +107,7 @@ impl ResidencyManager {
             // The key may be queued behind those that other commands need.
             let demanded_bytes = self.demanded_bytes.load(Relaxed);
             if !self.is_load_short(demanded_bytes, self.scheduler_config.stream_count) {
-                return Err(FetchError::Overloaded);
+                return Err(FetchError::SlowLoad);
             }
             if Instant::now() >= deadline {
                 return Err(FetchError::Unavailable);

@@ -459,7 +459,7 @@ impl Session {
             // If the slot has left, the dispatch forwards or redirects the request.
             let has_left = result.is_err() && state.node.find_redirect(fetch.slot).is_some();
             let is_deferred = has_left || (result.is_err() && state.must_repeat_fetch());
-            _ = state.conclude_fetch(fetch.slot, if is_deferred { Ok(()) } else { result });
+            _ = state.conclude_fetch(fetch.slot, if is_deferred { Ok(()) } else { result }, true);
         }
         (self.awaited_fetch, self.batch_end) = (None, BatchEnd::Interrupted);
         Poll::Ready(())

@@ -99,14 +99,14 @@ impl SessionState {
         while self.must_repeat_fetch() {
             let result = keys.clone().fetch_all(self.node, slot).await;
             if matches!(result, Ok(()) | Err(FetchError::OutOfMemory)) {
-                return self.conclude_fetch(slot, result);
+                return self.conclude_fetch(slot, result, false);
             }
             tokio::time::sleep(TIMEOUT_CHECK_INTERVAL).await;
             self.finish_wait(WaitReason::Fetch)?;
             self.pipeline.handle_failed_fetch(self.start_time, read_time());
         }
         let result = keys.fetch_all(self.node, slot).await;
-        self.conclude_fetch(slot, result)
+        self.conclude_fetch(slot, result, false)
     }
 
     pub(super) fn must_repeat_fetch(&self) -> bool {
@@ -119,10 +119,16 @@ impl SessionState {
         &mut self,
         slot: Slot,
         result: Result<(), FetchError>,
+        is_dispatched_again: bool,
     ) -> CommandResult {
-        let Err(error) = result else { return self.finish_wait(WaitReason::Fetch) };
-        let error = self.node.find_redirect(slot).unwrap_or_else(|| convert_fetch_error(error));
-        Err(self.refuse_slot(slot, error))
+        let Err(cause) = result else { return self.finish_wait(WaitReason::Fetch) };
+        let error = self.node.find_redirect(slot).unwrap_or_else(|| convert_fetch_error(cause));
+        let error = self.refuse_slot(slot, error);
+        if cause == FetchError::Overloaded && error.get_refusal() == Some(&Refusal::NotResident) {
+            let profile = self.client.get_profile();
+            self.pipeline.handle_refused_fetch(profile, slot, is_dispatched_again);
+        }
+        Err(error)
     }
 
     /// Call after each wait of an operation. A client that has disconnected meanwhile may have sent its

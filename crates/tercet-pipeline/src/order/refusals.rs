@@ -27,6 +27,8 @@ pub struct Refusals {
     pub has_timed_out: bool,
     /// The latest request was refused, and its client will send it to this node again.
     pub is_last_request_retried_here: bool,
+    /// The next request that the refusal of this slot covers is the one that caused it.
+    redispatched_slot: Option<Slot>,
     missing_write: Option<Box<MissingWrite>>,
     pub has_refused_message: bool,
     /// A MOVED must be sent together with those for the rest of its pipeline.
@@ -128,6 +130,9 @@ impl Refusals {
     fn repeat_refusal(&mut self, slot: Slot) -> Result<(), Refusal> {
         let Some((&scope, cause)) = self.find_cause(SlotScope::One(slot)) else { return Ok(()) };
         let cause = cause.clone();
+        if self.redispatched_slot.take() == Some(slot) {
+            return Err(cause);
+        }
         self.repeated_scopes.insert(scope);
         // The refusal of all slots must last as long as the one that has caused it.
         if let Some((_, cause)) = self.find_cause(SlotScope::All) {
@@ -162,6 +167,15 @@ impl Refusals {
             SlotScope::One(_) => self.insert_cause(scope, cause.clone()),
             // `cause` may name a slot, and MOVED would redirect the others.
             SlotScope::All => self.insert_cause(scope, Refusal::EarlierRequest),
+        }
+    }
+
+    /// Lets the error for the latest request, which has just refused `slot`, go out before the gap. The
+    /// refusal lasts as long as otherwise, so a retry before the gap is refused again, and that reply waits.
+    pub fn release_error(&mut self, slot: Slot, is_dispatched_again: bool) {
+        if !self.contains(SlotScope::All) {
+            self.is_last_request_retried_here = false;
+            self.redispatched_slot = is_dispatched_again.then_some(slot);
         }
     }
 
@@ -238,6 +252,24 @@ mod tests {
         assert_eq!(refusals.check_slot(1), Err(Refusal::NotResident));
         refusals.expire_refusals(0, 0, Time(0) + 2 * MAX_PIPELINE_DURATION);
         assert_eq!(get_refused(&refusals), [true, true]);
+    }
+
+    #[test]
+    fn released_error_awaits_no_gap_unless_it_is_repeated_or_covers_all_slots() {
+        for (scope, is_dispatched_again, check_count, is_withheld) in [
+            (SlotScope::One(1), false, 0, false),
+            (SlotScope::One(1), false, 1, true),
+            (SlotScope::One(1), true, 1, false),
+            (SlotScope::One(1), true, 2, true),
+            (SlotScope::All, true, 1, true),
+        ] {
+            let mut refusals = Refusals::default();
+            refusals.record_refusal(scope, &Refusal::NotResident);
+            refusals.release_error(1, is_dispatched_again);
+            (0..check_count).for_each(|_| assert!(refusals.check_slot(1).is_err()));
+            assert_eq!(refusals.is_last_request_retried_here, is_withheld);
+            assert_eq!(refusals.take_repeated_causes().is_empty(), !is_withheld);
+        }
     }
 
     #[test]

@@ -85,6 +85,7 @@ const CONFORMING: ClientProfile = ClientProfile {
     repeats_pipeline_after_first_error: false,
     repeats_failures_after_first_error: false,
     repeats_writes_after_cluster_down: false,
+    retries_at_once: false,
     reconnects_between_calls: false,
     replays_on_reconnection: false,
     leaves_silent_node: false,
@@ -299,6 +300,7 @@ const VALKEY_PY: ClientProfile = ClientProfile {
     shard_subscriber: ShardSubscriber::AnyNode,
     stays_after_cluster_down: true,
     repeats_writes_after_cluster_down: true,
+    retries_at_once: true,
     drops_failed_node_in_scan: true,
     ..CONFORMING
 };
