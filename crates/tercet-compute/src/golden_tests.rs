@@ -16,7 +16,7 @@ fn golden_compute() {
         .add_message::<crate::forwarding::Request>("forwarded commands")
         .add_message::<bytes::Bytes>("forwarded replies")
         .add_message::<tercet_pipeline::Outcome>("outcome of a forwarded request")
-        .add_message::<crate::forwarding::NoticeRequest>("request for a retry notice")
+        .add_message::<crate::node::retry_notices::NoticeRequest>("request for a retry notice")
         .add_message::<FeedRequest>("slots of a feed")
         .add_message::<ShardMessage>("shard message")
         .add_message::<crate::keyspace_calls::KeyspaceCall>("keyspace call")

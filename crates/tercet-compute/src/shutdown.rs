@@ -59,7 +59,7 @@ async fn shut_down(node: &Node) {
         timeout(MAX_FORWARDING_DURATION, wait_until_constant(find_last_replica_read)),
     );
     _ = timeout(CLOSE_TIMEOUT, close_connections(node)).await;
-    node.ownership.recoveries.notices.announce_exit().await;
+    node.announce_exit().await;
 }
 
 async fn wait_until_constant<T: PartialEq>(read_counter: impl Fn() -> T) {

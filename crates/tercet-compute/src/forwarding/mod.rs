@@ -11,7 +11,6 @@
 
 mod continuity;
 mod outcomes;
-mod retry_notices;
 
 use std::collections::VecDeque;
 use std::io;
@@ -32,9 +31,6 @@ use tokio::time::timeout;
 
 pub(crate) use self::continuity::Continuity;
 pub(crate) use self::outcomes::{OutcomeFormat, TYPED_OUTCOME_VERSION};
-#[cfg(test)]
-pub(crate) use self::retry_notices::NoticeRequest;
-pub(crate) use self::retry_notices::RetryNotices;
 
 /// Limits the idle tunnels, and those in use for each hop. Together they take half of the file
 /// descriptors that clients cannot.

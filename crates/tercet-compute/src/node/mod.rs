@@ -7,6 +7,7 @@ mod keyspace_check;
 mod metadata_confirmation;
 mod metadata_updates;
 mod resumption;
+pub(crate) mod retry_notices;
 pub(crate) mod used_keys;
 
 use std::sync::Arc;

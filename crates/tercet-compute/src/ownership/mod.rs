@@ -6,6 +6,7 @@ mod manager;
 mod operations;
 mod recoveries;
 mod report;
+mod retry_notices;
 mod routing;
 
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use self::drain::ReleaseDelays;
 use self::manager::Manager;
 use self::recoveries::Recoveries;
 use self::report::Reporter;
+pub(crate) use self::retry_notices::RetryNotices;
 use self::routing::ServedEpochs;
 use crate::config::ComputeConfig;
 use crate::event_loops::EventLoops;

@@ -13,7 +13,7 @@ use tercet_pipeline::{Handoff, SlotRecovery};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::forwarding::RetryNotices;
+use super::RetryNotices;
 use crate::replication::read_time;
 
 const NEVER: Time = Time(0);

@@ -1,28 +1,28 @@
 //! Tells a slot's owner of the retries that a failure elsewhere causes, so that it can
 //! [refuse them](tercet_pipeline::PipelineState::is_in_retry_window).
 
-use std::collections::BTreeMap;
 use std::future::pending;
 use std::io;
 use std::io::ErrorKind::ConnectionRefused;
 use std::sync::Arc;
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tercet_cluster::{ComputeNode, Topology};
 use tercet_log::{NodeId, SLOT_COUNT, Slot, Time};
 use tercet_net::{Connection, Service};
-use tercet_pipeline::{IntermediarySlots, SCATTER_REPORT_TIMEOUT};
+use tercet_pipeline::SCATTER_REPORT_TIMEOUT;
 use tercet_wire::ClusterVersion;
-use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
-use super::{OPEN_TIMEOUT, has_failed};
-use crate::node::Node;
+use super::Node;
+use crate::forwarding::has_failed;
+use crate::ownership::RetryNotices;
 use crate::replication::read_time;
 
 /// An earlier release closes the connection, which looks like a crash.
 const RETRY_NOTICE_VERSION: ClusterVersion = ClusterVersion(6);
+const MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The only message of [`Service::RetryNotice`]. The answer is empty.
 #[derive(Serialize, Deserialize)]
@@ -33,38 +33,16 @@ pub(crate) enum NoticeRequest {
     AwaitExit,
 }
 
-#[derive(Default)]
-pub(crate) struct RetryNotices {
-    /// With whether a task is watching that node.
-    intermediaries: Mutex<BTreeMap<NodeId, (IntermediarySlots, bool)>>,
-    has_new_intermediary: Notify,
-    /// For each slot, when its last report was sent, and whether that has ended.
-    scatter_reports: Mutex<BTreeMap<Slot, (Time, bool)>>,
-    has_exited: watch::Sender<bool>,
-}
-
-impl RetryNotices {
-    /// See [`IntermediarySlots::record_slots`].
-    pub fn record_intermediary(&self, id: NodeId, slots: impl IntoIterator<Item = Slot>) {
-        let mut intermediaries = self.intermediaries.lock();
-        let (recent_slots, is_watched) = intermediaries.entry(id).or_default();
-        let valid_slots = slots.into_iter().filter(|&slot| usize::from(slot) < SLOT_COUNT);
-        recent_slots.record_slots(valid_slots, read_time());
-        if !*is_watched {
-            self.has_new_intermediary.notify_one();
-        }
+impl Node {
+    fn get_retry_notices(&self) -> &RetryNotices {
+        &self.ownership.recoveries.notices
     }
 
     /// Call once no client awaits a reply.
     pub async fn announce_exit(&self) {
-        self.has_exited.send_replace(true);
-        _ = timeout(OPEN_TIMEOUT, self.has_exited.closed()).await;
-    }
-}
-
-impl Node {
-    fn get_retry_notices(&self) -> &RetryNotices {
-        &self.ownership.recoveries.notices
+        let has_exited = &self.get_retry_notices().has_exited;
+        has_exited.send_replace(true);
+        _ = timeout(MESSAGE_TIMEOUT, has_exited.closed()).await;
     }
 
     async fn send_notice_request(&self, address: &str, request: NoticeRequest) -> io::Result<()> {
@@ -75,7 +53,7 @@ impl Node {
 
     pub async fn serve_notice_request(&self, mut connection: Connection) -> io::Result<()> {
         let mut has_exited = self.get_retry_notices().has_exited.subscribe();
-        match timeout(OPEN_TIMEOUT, connection.receive()).await?? {
+        match timeout(MESSAGE_TIMEOUT, connection.receive()).await?? {
             NoticeRequest::ReportScatter(slot) if usize::from(slot) < SLOT_COUNT => {
                 self.ownership.recoveries.record_scatter(slot, read_time())
             }
