@@ -4,25 +4,18 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
-use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
-    timerfd_settime,
-};
 use tercet_cluster::Topology;
 use tercet_log::message::{IndexProbe, ReadRequest};
 use tercet_log::{NodeId, REPLICA_COUNT, Record, Slot, Time};
 use tercet_net::threads::spawn_runtime;
 use tercet_net::{Connection, Service};
 use tercet_residency::{IndexOutput, Peer, ProbedIndex, Progress, SlotRoutes};
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_local};
 
 use super::Node;
-use crate::replication::read_time;
+use crate::replication::{PreciseTimer, read_time};
 
 enum Request {
     Probe(IndexProbe),
@@ -56,33 +49,21 @@ type Links = BTreeMap<Peer, (mpsc::UnboundedSender<Request>, JoinHandle<()>)>;
 impl Node {
     pub fn spawn_index_client(&'static self) -> io::Result<()> {
         let runtime = spawn_runtime("read-index")?;
-        let _context = runtime.enter();
-        // Tokio's timers have a resolution of 1 ms.
-        let flags = TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK;
-        let timer = timerfd_create(TimerfdClockId::Monotonic, flags)?;
-        // SAFETY: an `OwnedFd` keeps its descriptor open, and the task never replaces it.
-        let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
+        let timer = PreciseTimer::new()?;
+        let expiries = timer.watch_expiries(&runtime)?;
         runtime.spawn(async move {
             let (mut links, mut expiry) = (Links::new(), None);
             loop {
                 let deadline = self.drive_index_client(&mut links);
                 if let Some(deadline) = deadline.filter(|&time| expiry.is_none_or(|old| time < old))
                 {
-                    // A delay of 0 would disarm the timer.
-                    let delay = deadline.duration_since(read_time()).max(Duration::from_nanos(1));
-                    let it_value = delay.try_into().expect("the delay is short");
-                    let setting = Itimerspec { it_interval: Timespec::default(), it_value };
-                    timerfd_settime(&timer, TimerfdTimerFlags::empty(), &setting)
-                        .expect("the timer and its setting are valid");
+                    timer.set_delay(deadline.duration_since(read_time()));
                     expiry = Some(deadline);
                 }
                 tokio::select! {
                     biased;
                     () = self.read_indexes.has_input.notified() => {}
-                    readiness = timer.readable() => {
-                        readiness.expect("the runtime is running").clear_ready();
-                        expiry = None;
-                    }
+                    () = expiries.wait_for_expiry() => expiry = None,
                 }
             }
         });

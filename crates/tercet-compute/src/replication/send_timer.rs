@@ -5,25 +5,18 @@
 //! `journal/append-pacing.md` has the measurements.
 
 use std::io;
-use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustix::time::{
-    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
-    timerfd_settime,
-};
 use tercet_log::Time;
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 use super::batch_scheduler::is_send_scheduled;
-use super::read_time;
+use super::{PreciseTimer, read_time};
 
 const NEVER: u64 = u64::MAX;
 /// The timer expires this long after a message is due.
@@ -45,19 +38,17 @@ pub(super) struct SendTimer {
     /// Changes only while `file` is locked.
     expiry_ns: AtomicU64,
     punctual_count: AtomicU32,
-    /// Tokio's timers have a resolution of 1 ms.
-    file: Mutex<OwnedFd>,
+    file: Mutex<PreciseTimer>,
     notification: Notify,
 }
 
 impl SendTimer {
     pub fn new() -> io::Result<Self> {
-        let flags = TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK;
         Ok(Self {
             due_times_ns: [NEVER; 2].map(AtomicU64::new),
             expiry_ns: AtomicU64::new(NEVER),
             punctual_count: AtomicU32::new(0),
-            file: timerfd_create(TimerfdClockId::Monotonic, flags)?.into(),
+            file: PreciseTimer::new()?.into(),
             notification: Notify::new(),
         })
     }
@@ -103,12 +94,7 @@ impl SendTimer {
         }
         let file = self.file.lock();
         if expiry.0 < self.expiry_ns.fetch_min(expiry.0, SeqCst) {
-            // A delay of 0 would disarm the timer.
-            let delay = expiry.duration_since(now).max(Duration::from_nanos(1));
-            let it_value = delay.try_into().expect("the delay is below a second");
-            let setting = Itimerspec { it_interval: Timespec::default(), it_value };
-            timerfd_settime(&*file, TimerfdTimerFlags::empty(), &setting)
-                .expect("the timer and its setting are valid");
+            file.set_delay(expiry.duration_since(now));
         }
     }
 
@@ -123,16 +109,11 @@ impl SendTimer {
         runtime: &Handle,
         send_due_messages: impl Fn(Time) + Send + 'static,
     ) -> io::Result<()> {
-        let (_context, file, timer) =
-            (runtime.enter(), self.file.lock().try_clone()?, self.clone());
-        // SAFETY: an `OwnedFd` keeps its descriptor open, and the task never replaces it.
-        let file = unsafe { AsyncFd::register_with_interest(file, Interest::READABLE) }?;
+        let (expiries, timer) = (self.file.lock().watch_expiries(runtime)?, self.clone());
         runtime.spawn(async move {
             loop {
                 tokio::select! {
-                    readiness = file.readable() => {
-                        // Setting the timer resets its count of expirations, so that needs no read.
-                        readiness.expect("the runtime is running").clear_ready();
+                    () = expiries.wait_for_expiry() => {
                         let _file = timer.file.lock();
                         timer.expiry_ns.store(NEVER, SeqCst);
                     }
