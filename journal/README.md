@@ -16,6 +16,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [An owner whose clocks were frozen served stale reads](frozen-clocks.md)
 - [Reads that are confirmed within the owner's zone](zone-reads.md)
 - [Endpoints of read replicas](read-replica-endpoints.md)
+- [Serving reads at a follower](replica-serving.md)
 - [One reader of the log](log-reader.md)
 - [The change feed and `inspect`](change-feed.md)
 - [A standby region](standby.md)
