@@ -173,7 +173,13 @@ impl BalancePlanner {
         let is_strict = std::mem::take(&mut self.is_strict_balance_requested);
         let tolerance = if is_strict { Tolerance::Strict } else { Tolerance::Automatic };
         let ranges = topology.slots.project(|placement| Some(placement.preferred_node));
-        let transfers = balance_ranges(&ranges, active_nodes.iter().copied(), weights, tolerance);
+        let mut transfers =
+            balance_ranges(&ranges, active_nodes.iter().copied(), weights, tolerance);
+        // A saturated node completes few operations, and so can seem lightly loaded.
+        transfers.retain(|&(_, node)| {
+            let report = round.liveness.get_compute_health(node).report;
+            is_requested || report.is_none_or(|report| !report.is_saturated)
+        });
         let imbalance_time = self.imbalance_time.take().unwrap_or(now);
         let is_due = is_requested || (is_settled && now >= imbalance_time + IMBALANCE_DELAY);
         if !transfers.is_empty() && !is_due {

@@ -199,6 +199,18 @@ fn node_that_stays_saturated_gives_away_up_to_half_of_its_share_unless_many_are(
 }
 
 #[test]
+fn saturated_node_gets_no_slots_although_it_completes_few_operations() {
+    let mut cluster = MockCluster::start(6, 6);
+    let slow_node = cluster.get_owner(0);
+    for slot in SlotRange::ALL.iter().step_by(16) {
+        let rate = if cluster.get_owner(slot) == slow_node { 10 } else { 600 };
+        set_slot_load(&mut cluster, slot, rate, 1);
+    }
+    cluster.get_node_mut(slow_node).is_saturated = true;
+    cluster.assert_no_slot_moves(200 * SECOND);
+}
+
+#[test]
 fn balances_once_membership_settles() {
     let mut cluster = MockCluster::start(12, 6);
     let added_nodes = ZONES.repeat(2).into_iter().map(|zone| {

@@ -8,9 +8,9 @@ use super::cold_slots::read_metric;
 use super::hot_keys::sum_metric;
 use super::{TIMEOUT, make_value};
 
-const HOT_KEYS: Range<usize> = 0..150;
+const HOT_KEYS: Range<usize> = 0..600;
 /// Loading them takes 6 s.
-const COLD_KEYS: Range<usize> = 150..6000;
+const COLD_KEYS: Range<usize> = 600..6000;
 
 fn start_with_hot_keys(builder: ClusterBuilder) -> Cluster {
     let cluster = builder.threads(1).env("TERCET_MAX_LOAD_RATE", "1MB").start();
