@@ -55,6 +55,7 @@ Without a new client, GLIDE did not leave the node within 15 s, with or without 
 | Symptom | Cause | Fix |
 |---|---|---|
 | redis-rs answered nothing for 60 s after a storage outage, in three of three runs | The node had closed the idle connections to its follower ports too. Each cost the library a retry, and its pause doubles with each | Those stay open |
+| An idle GLIDE client's burst of writes after a crash was reordered in 5 of 9 runs | It sends each write to a random endpoint. The new owner executes a late write that is alone on its connection, and now had four connections | Only on its first port. No reordering in 30 runs |
 | A listed port refused connections after a partition | Linux gives a socket that was bound to port 0 another port when it listens again | It is bound by its number |
 | One read of GLIDE failed when a drained node exited | GLIDE reloads its map at most every 15 to 30 s, and reads from the unlisted replica until then | The node waits for such readers |
 
@@ -63,6 +64,11 @@ Without a new client, GLIDE did not leave the node within 15 s, with or without 
 With replica settings, redis-py's pipelines and GLIDE's batches returned the old value in 91 and 94 of 100 tries. So did 74 to 97% of the concurrent commands of ioredis, node-redis and Lettuce.
 They send the read and the write on two connections. A read index that waited for the owner's uncommitted records would hide most of these, but not a read that arrives before the write,
 and every read of a hot slot would wait for a commit. It stays a known issue.
+
+## A second failure
+
+The second follower does not make a second failure warm in a cluster of more than three nodes. A node and its successors form a triple, so after two failures in one triple its last node would have three shares,
+and the planner spreads the groups over cold nodes instead. With three nodes, the last one is warm. That was not measured.
 
 ## The default
 

@@ -22,7 +22,15 @@ fn run_across_fault(
     inject_fault: impl FnOnce(&Cluster, NodeIndex),
 ) -> Vec<impl Fn(&str) -> u64> {
     let is_large = programs.iter().any(|program| program.1.starts_with("unconnected"));
-    let mut cluster = Cluster::builder().compute_nodes(if is_large { 6 } else { 3 }).start();
+    let cluster = Cluster::builder().compute_nodes(if is_large { 6 } else { 3 }).start();
+    run_on_cluster(cluster, programs, inject_fault)
+}
+
+fn run_on_cluster(
+    mut cluster: Cluster,
+    programs: &[Program],
+    inject_fault: impl FnOnce(&Cluster, NodeIndex),
+) -> Vec<impl Fn(&str) -> u64> {
     let (owner, stop_file) = (cluster.find_owner("order"), cluster.directory().join("stop"));
     let seed_address = cluster.node(cluster.find_owner("c")).address.clone();
     assert_ne!(seed_address, cluster.node(owner).address);
@@ -153,6 +161,17 @@ fn first_writes_of_a_client_that_was_idle_in_a_crash_keep_their_order() {
         cluster.kill(owner);
         wait_for_early_window_end(cluster);
     });
+}
+
+/// The random nodes to which the client sends its writes include the new owner's follower ports.
+#[test]
+fn first_writes_of_an_idle_client_keep_their_order_with_read_replicas() {
+    let cluster = Cluster::builder().read_replicas().start();
+    cluster.wait_for_read_replicas();
+    let programs = ["ioredis5", "ioredis6", "glide"].map(|library| (library, "idle"));
+    for get_count in run_on_cluster(cluster, &programs, kill_and_wait) {
+        assert_eq!(["reordered", "repeated", "lost"].map(&get_count), [0; 3]);
+    }
 }
 
 /// The client opens its connection to the new owner after the takeover, like a new client.

@@ -9,6 +9,7 @@ use super::SessionState;
 use super::forward::iter_requests;
 use super::refusals::is_exec;
 use crate::owned_command::OwnedCommand;
+use crate::replica_endpoint::EndpointRole;
 use crate::replication::read_time;
 use crate::slots::Access;
 
@@ -41,10 +42,14 @@ impl SessionState {
         }
         let Some(SlotScope::One(slot)) = self.find_scope(spec, slot) else { return false };
         let (is_queued, now) = (self.transaction.is_some() && !is_exec(spec), read_time());
+        // A write on a replica's port has gone to a random node. With read replicas a node has so many
+        // ports that each may get just one of the writes that were sent together.
+        let is_scattered = self.client.endpoints.role != EndpointRole::Primary
+            && self.node.controller.get_topology().has_read_replicas();
         let is_alone = || {
             let reads = iter_requests(later_input)
                 .take_while(|request| Access::from_command(request.0) == Access::Read);
-            reads.map(|request| request.2).sum::<usize>() == later_input.len()
+            !is_scattered && reads.map(|request| request.2).sum::<usize>() == later_input.len()
         };
         let (pipeline, host) = self.borrow_pipeline();
         pipeline.must_await_report(&host, slot, now)
