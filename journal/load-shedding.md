@@ -51,7 +51,19 @@ only 400 times per second and thread. Clients that reconnect at once would leave
 
 An overloaded loop sends finished replies before it starts requests, and did all of that in one round. The first loop also has the connections to storage, which run only between rounds.
 With 400 clients of slow scripts, and a seventh of a core for the loop, 15 rounds in 15 s took over 100 ms, and the longest 452 ms, all of it in that queue. On slower cores that once exceeded the commit timeout of 3 s.
-The queue is now served one time slice in each round, and takes no new connections until it is empty, so the order of turns is the same.
+A round now ends after 200 ms, and the queue takes no new connections until it is empty, so the order of turns is the same. No test covers that limit.
+
+The first version ended the round after each time slice. That left no round over 100 ms in two such runs, against 23 and 28, and the guess was that it would cost nothing. But pipelines of 16 then had a goodput of 58 to 59% on a quiet machine,
+where they had reached 73%. The table compares limits on ten cores of a busy machine, in alternating runs of 12 s whose measured capacity varied by a factor of three.
+
+| Limit of a round | Goodput, % | Without a limit, in the neighbouring runs |
+|---|---|---|
+| 0.2 ms | 46, 59 | 55, 72 |
+| 5 ms | 48, 63 | 55, 72 |
+| 25 ms | 58, 31, 49 | 67, 41, 71 |
+| 200 ms | 58, 51, 62 | 65, 37, 85 |
+
+Each shorter limit lost every pair, and the last row is within the noise. So the loop spends over 25 ms at a time on finished replies. Why an interruption costs goodput is not known, and is the next thing to profile.
 
 ## TRYAGAIN after a cold takeover
 
