@@ -15,6 +15,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [Leases per claim, and expiry by the storage quorum's clock](log-leases-and-clocks.md)
 - [An owner whose clocks were frozen served stale reads](frozen-clocks.md)
 - [Reads that are confirmed within the owner's zone](zone-reads.md)
+- [Replica reads ask the owner for a read index](read-index.md)
 - [Endpoints of read replicas](read-replica-endpoints.md)
 - [Serving reads at a follower](replica-serving.md)
 - [One reader of the log](log-reader.md)
