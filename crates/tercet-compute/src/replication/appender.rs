@@ -295,6 +295,14 @@ impl Appender {
         self.state.lock().writer.reserve_disk_space(position, length)
     }
 
+    pub fn list_space_reservations(&self) -> Vec<SlotProgress> {
+        self.state.lock().writer.list_space_reservations()
+    }
+
+    pub fn is_any_record_committing(&self, records: &[SlotProgress]) -> bool {
+        self.state.lock().writer.is_any_record_committing(records)
+    }
+
     pub fn has_space_reservations(&self) -> bool {
         self.state.lock().writer.has_space_reservations()
     }

@@ -127,13 +127,19 @@ impl SlotLog {
         scopeguard::defer!(self.is_awaiting_permit.store(false, Relaxed));
         let permit = self.gate.acquire_record_permit(length).await;
         // This node's share of the disks is free again once its other large records have committed.
-        let start_time = Instant::now();
+        let (mut progress_time, mut earlier_records) = (Instant::now(), None);
         while (MAX_UNCHECKED_RECORD_LENGTH + 1..=Record::MAX_PAYLOAD_LENGTH).contains(&length)
             && self.status() == SlotStatus::Available
             && !self.reserve_disk_space(length)
             && self.appender.has_space_reservations()
-            && start_time.elapsed() < COMMIT_TIMEOUT
+            && progress_time.elapsed() < COMMIT_TIMEOUT
         {
+            // Later records do not extend the wait, or it could last forever.
+            let records =
+                earlier_records.get_or_insert_with(|| self.appender.list_space_reservations());
+            if self.appender.is_any_record_committing(records) {
+                progress_time = Instant::now();
+            }
             sleep(DISK_SPACE_POLL_INTERVAL).await;
         }
         permit

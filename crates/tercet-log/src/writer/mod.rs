@@ -385,6 +385,20 @@ impl Writer {
         fits
     }
 
+    pub fn list_space_reservations(&self) -> Vec<SlotProgress> {
+        self.space_reservations.iter().map(|&(position, _)| position).collect()
+    }
+
+    /// Whether one of `records` has been appended, and has neither committed nor timed out.
+    pub fn is_any_record_committing(&self, records: &[SlotProgress]) -> bool {
+        records.iter().any(|&SlotProgress { slot, epoch, lsn }| {
+            self.slots.get(slot).is_some_and(|writer| {
+                (writer.epoch, writer.phase) == (epoch, Phase::Serving)
+                    && (writer.commit_lsn + 1..=writer.last_lsn).contains(&lsn)
+            })
+        })
+    }
+
     /// Whether the last refusal of [`Self::reserve_disk_space`] counted other records.
     pub fn has_space_reservations(&self) -> bool {
         !self.space_reservations.is_empty()

@@ -298,3 +298,21 @@ fn large_record_that_is_always_refused_times_out() {
     }
     assert_eq!(model.stalled_slots, BTreeSet::from([0]));
 }
+
+#[test]
+fn large_record_counts_as_committing_until_it_commits_or_times_out() {
+    for is_stalled in [false, true] {
+        let mut model = Model::start(10_000);
+        let record = [SlotProgress { slot: 0, epoch: EPOCH, lsn: 2 }];
+        assert!(!model.writer.is_any_record_committing(&record));
+        assert!(model.try_write(0, 50_000_000));
+        model.run_for(COMMIT_TIMEOUT + SECOND, |_| {});
+        assert!(model.writer.is_any_record_committing(&record));
+        if is_stalled {
+            [A, B].into_iter().for_each(|node| model.get_replica(node).bytes_per_step = 0);
+        }
+        model.run_for(COMMIT_TIMEOUT + SECOND, |_| {});
+        assert_eq!(model.stalled_slots.contains(&0), is_stalled);
+        assert!(!model.writer.is_any_record_committing(&record));
+    }
+}
