@@ -140,6 +140,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [Fewer messages and timers between compute and storage nodes](append-pacing.md)
 - [Tail latency of a healthy cluster](latency-healthy.md)
 - [Timing every command family](commands-go-wide.md)
+- [One hot leaderboard](hot-slot.md)
 - [Handler costs beside Valkey's](commands-handler-costs.md)
 - [Traffic per operation](sizing-traffic.md)
 - [What broke at each size](scale-rehearsals.md)
