@@ -28,6 +28,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [WAL layout and recovery](engine-wal.md)
 - [Runs, compaction and read cost](engine-compaction.md)
 - [Write amplification and bandwidth](storage-amplification.md)
+- [Bulk loads and restores](bulk-ingest.md)
 - [Group commit, leases and catch-up on a storage node](storage-threads.md)
 - [CPU time of a storage node](storage-cpu.md)
 - [One disk read per cold key](storage-cold-reads.md)

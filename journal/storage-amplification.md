@@ -109,9 +109,38 @@ checkpoint step really freed; a bulk load is therefore not slowed. On the simula
 compaction, the runs peak at 4.8 times the live data. Two earlier versions failed that test: merges starved checkpoints
 (30 times, at a still higher write rate), and readahead counted as progress (11 to 14 times). No cluster run reached the limit.
 
+## Sampling and wide merges
+
+`cargo run --release -p tercet-engine --example write_amplification -- --gigabytes 200 --value-bytes 3000` runs the engine on a simulated disk, with all sizes divided by 256 (up to 20 GB by 64, with 64 slots).
+Figures are bytes written per byte logged, with the WAL as 1, before and after. Background work takes no time there, and WAL padding is not counted.
+
+| Live data | New keys, 256 B | New keys, 3 kB | Overwrites, 256 B | Overwrites, 3 kB |
+|---|---|---|---|---|
+| 2 GB | 3.35, 1.92 | 3.55, 1.99 | 3.45, 3.39 | 3.69, 3.60 |
+| 4 GB | 3.37, 2.68 | 3.68, 2.95 | 4.40, 3.16 | 4.49, 3.49 |
+| 20 GB | 4.18, 2.83 | 4.38, 2.97 | 5.44, 3.66 | 5.66, 3.98 |
+| 200 GB | 4.83, 2.89 | 5.19, 3.03 | 7.34, 3.88 | 7.95, 4.14 |
+
+Peak runs are 1.47 to 1.53 times the live data, and a fetch takes at most 1.010 reads. The old figures at 200 GB are too high for a real node, because the model's 32 slots are large, as in the last two rows here:
+
+| Change | Effect by itself |
+|---|---|
+| Sample 64 blocks before a doubtful checkpoint; merge sections without updates at 56 | New keys at 20 GB: 4.3 to 3.0. Overwrites: none |
+| An early checkpoint needs a slot that is over its own budget | Overwrites at 20 GB: 5.6 to 5.1 |
+| Probes continue only while they free more than estimated. They had swept the whole node at half of its budget | 5.1 to 4.0 |
+| A large probe delays the next in proportion | New keys at 200 GB: 3.28 to 3.03 |
+| An early checkpoint also needs a large level | Overwrites at 200 GB: 4.96 to 4.14 |
+
+The fences alone would be a sample without reads, but a block's last key is nearly always a small one.
+
+**The cost.** 2 GB of new keys in one slot now stay in 31 sections. Scanning them took 2.7 to 3.3 s of CPU time (0.41 to 0.61 s on 8 threads) against 1.7 to 1.9 s (0.23 to 0.31 s), in three runs.
+A binary heap of the cursors took 2.2 to 3.4 s, and the linear search 2.8 to 3.6 s, so the present tournament tree gains no more than the noise. With `--checkpoint-min-tail-bytes`, which leaves few sections, one run took 2.9 s against 2.2 s before. If that repeats, restore the linear search.
+Sections with updates are merged as before, so `game` and `population` gain little.
+
+**Overwrites miss the target of 3.** The WAL and the flush write 1 each. A sweep with 45% garbage reaches a slot when its tail is 0.9 times its data, which costs 1.1. That is 3.1 without any merge, and one merge adds 1.
+A memtable of 4 GiB avoids the merge, and gave 3.36, but a takeover would first have to index it.
+
 ## Not built
 
-- Keeping large values in the WAL's segments would save the flush, 1 of the 3.4 bytes moved. Scans would become random
+- Keeping large values in the WAL's segments or in their first run would save the flush or the merge. Scans would become random
   reads, and takeover depends on their speed.
-- The garbage estimate takes every new key for an overwrite, so a bulk load is checkpointed at each growth of 50%. A sample of key
-  hashes per section would tell them apart, but it changes the file format.

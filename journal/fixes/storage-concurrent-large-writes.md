@@ -16,3 +16,5 @@ large records against that share, and the replica announces the new share before
 
 **Regression.** An independent review (model-run) got `DISKFULL` for concurrent writes that each fitted the share, on disks that were 9% used. Such a write now waits up to 3 s for the
 owner's others to commit: `concurrent_writes_wait_for_their_owners_share`.
+
+On a loaded machine those 3 s passed while the others were still in transit. They now start when the records that the write first found have committed or timed out.
