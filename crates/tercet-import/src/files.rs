@@ -119,7 +119,7 @@ pub async fn import_files(args: &ImportArgs, client: ClusterClient) -> Result<()
 }
 
 pub async fn finish_parts(client: &ClusterClient) -> Result<()> {
-    client.check_parts(SHARED_INPUT).await.context("the import is incomplete")?;
+    client.check_parts("import", SHARED_INPUT).await?;
     client.release_parts(SHARED_INPUT).await?;
     print_line(format_args!("All slots are imported."));
     Ok(())

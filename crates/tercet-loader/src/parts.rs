@@ -55,10 +55,17 @@ fn iter_guards() -> impl Iterator<Item = Guard> {
 }
 
 impl ClusterClient {
-    /// Fails unless a part has written each slot from `input`.
-    pub async fn check_parts(&self, input: &str) -> Result<()> {
+    /// Fails unless a part has written each slot from `input`. `operation` names the command in errors.
+    pub async fn check_parts(&self, operation: &str, input: &str) -> Result<()> {
         let queries = iter_guards().map(|guard| guard.encode_query("GET"));
         let values = execute_all(self, queries.collect()).await?;
+        // Calling this case incomplete would invite a second run over live data.
+        ensure!(
+            values.iter().any(|value| value.as_bytes().is_some()),
+            "no run with --slots is recorded. If --finish has succeeded before, the {operation} is \
+             complete and must not be repeated. Otherwise no part has completed within a week, or \
+             the cluster was flushed"
+        );
         let describe_problem = |(slot, value): (Slot, &Value)| {
             let problem = match value.as_bytes().map(|value| value.strip_prefix(COMPLETION_PREFIX))
             {
@@ -74,7 +81,7 @@ impl ClusterClient {
             problems.iter().map(|(slots, problem)| format!("\n  --slots {slots}: {problem}"));
         ensure!(
             problems.is_empty(),
-            "{} ranges of slots are not complete from {input:?}:{}",
+            "the {operation} is incomplete: {} ranges of slots are not complete from {input:?}:{}",
             problems.len(),
             String::from_iter(lines.take(MAX_LISTED_RANGE_COUNT))
         );

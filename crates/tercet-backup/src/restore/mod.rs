@@ -130,7 +130,7 @@ async fn finish_parts(
     input: &str,
     metadata_restore: impl Future<Output = Result<()>>,
 ) -> Result<String> {
-    client.check_parts(input).await.context(INCOMPLETE_ERROR)?;
+    client.check_parts("restore", input).await?;
     metadata_restore.await.context(INCOMPLETE_ERROR)?;
     if let Err(error) = client.release_parts(input).await {
         tracing::warn!("the keys tercet-import:* stay for up to a week: {error:#}");

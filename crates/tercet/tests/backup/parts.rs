@@ -32,7 +32,7 @@ fn concurrent_parts_restore_everything_and_finish_checks_that() {
     // Only a cluster without markers and guards has exactly these keys.
     let listing = target.run_command(&["restore", &location, "--overwrite", "--dry-run"]);
     assert!(listing.ends_with("Would replace 311 existing keys.\n"), "{listing}");
-    assert_fails_with(target.build_command(&finish), "--slots 0-16383: no run has completed");
+    assert_fails_with(target.build_command(&finish), "no run with --slots is recorded");
 }
 
 #[test]
@@ -62,5 +62,5 @@ fn finish_refuses_parts_that_differ_failed_or_were_flushed() {
     assert_fails_with(cluster.build_command(&repetition), "is damaged");
     assert_fails_with(build_finish(), "--slots 100-199: no run has completed");
     call_all(&mut client, &["FLUSHALL"]);
-    assert_fails_with(build_finish(), "--slots 0-16383: no run has completed");
+    assert_fails_with(build_finish(), "no run with --slots is recorded");
 }

@@ -236,6 +236,7 @@ fn parts_import_their_own_files_and_finish_checks_that() {
     assert_fails_with(cluster.build_command(&finish), "--slots 8192-16383: no run has completed");
     cluster.run_command(&["import", "--rdb", high_path, "--slots", "8192-16383"]);
     cluster.run_command(&finish);
+    assert_fails_with(cluster.build_command(&finish), "error: no run with --slots is recorded");
     let actual = call_all(&mut cluster.connect(), &["GET a", "GET b", "DBSIZE"]);
     assert_eq!(actual, ["1".into(), "1".into(), 2.into()]);
 }
