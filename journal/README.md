@@ -68,6 +68,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [Successors that hold the hot set](hot-successors.md)
 - [What following costs, and stable lists of hot keys](successor-cost.md)
 - [Late requests after a warm takeover, and how long moves and claims wait](warm-moves.md)
+- [Tenfold growth and its reversal, and why a cold takeover delayed other slots](launch.md)
 - [The pause of a planned handoff](handoff-notices.md)
 - [Evacuating a slow zone](handoff-evacuation.md)
 - [Leaving a slow zone when the other two agree](slow-zone-agreement.md)
