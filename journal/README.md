@@ -18,6 +18,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [Replica reads ask the owner for a read index](read-index.md)
 - [Endpoints of read replicas](read-replica-endpoints.md)
 - [Serving reads at a follower](replica-serving.md)
+- [Where a replica read's time goes](replica-read-latency.md)
 - [One reader of the log](log-reader.md)
 - [The change feed and `inspect`](change-feed.md)
 - [A standby region](standby.md)
@@ -68,11 +69,13 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [Successors that hold the hot set](hot-successors.md)
 - [What following costs, and stable lists of hot keys](successor-cost.md)
 - [Late requests after a warm takeover, and how long moves and claims wait](warm-moves.md)
+- [Staying warm through a return, and recovering from a second failure](warm-returns.md)
 - [Tenfold growth and its reversal, and why a cold takeover delayed other slots](launch.md)
 - [The pause of a planned handoff](handoff-notices.md)
 - [Evacuating a slow zone](handoff-evacuation.md)
 - [Leaving a slow zone when the other two agree](slow-zone-agreement.md)
 - [A slow zone keeps its slots while the other nodes are saturated](evacuation-at-saturation.md)
+- [Moving load off a starved compute node](starved-nodes.md)
 - [Measuring recovery as clients see it, and where it goes](recovery-time.md)
 - [What limits recovery on separate machines](recovery-test-bed.md)
 - [Recovery at peak load is slower with confirmed reads (open)](confirmed-reads-recovery.md)
@@ -140,10 +143,13 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [CPU time at saturation, and how often a saturated loop confirms reads](saturated-confirmations.md)
 - [Measuring a request from its arrival to its reply](request-latency.md)
 - [Fewer messages and timers between compute and storage nodes](append-pacing.md)
+- [Where the CPU time of an operation goes](request-costs.md)
+- [A loaded event loop polls instead of sleeping](busy-polling.md)
 - [Tail latency of a healthy cluster](latency-healthy.md)
 - [Timing every command family](commands-go-wide.md)
 - [One hot leaderboard](hot-slot.md)
 - [Handler costs beside Valkey's](commands-handler-costs.md)
+- [The worst ratios of the command families](command-ratios.md)
 - [Traffic per operation](sizing-traffic.md)
 - [What broke at each size](scale-rehearsals.md)
 - [The customer's size on separate machines](full-size.md)
@@ -162,6 +168,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 
 - [The simulator](storage-simulator.md)
 - [Modelling the protocol](model-checking.md)
+- [A scripted test for each known hazard](hazard-tests.md)
 - [Fuzzing the parsers](fuzzing.md)
 - [Checking the unsafe code](memory-checking.md)
 - [Checking long histories](chaos-checker.md)

@@ -55,7 +55,19 @@ nothing else (steal under 0.5%). Figures are medians of three or four alternatin
 
 **The trade-off.** Pacing adds 0.2 ms to a write under load. It saves 6 µs per operation, nearly half of the packets between nodes, and 0.04 ms for each read,
 and reads are four fifths of the operations. With 1 ms between zones, 16 closed-loop writers on an otherwise idle node get 8,900 writes a second instead of 10,400.
-On loopback they get 23,800 against 25,500, which is within the noise. Pacing only while the timer is set late would spare them; that was not built.
+On loopback they get 23,800 against 25,500, which is within the noise.
+
+**Closed-loop writers.** Once all of them wait for commits, no record can join a batch. Their uncommitted records then stay at one peak for over a third of the time, which those of independent
+clients never do. At that peak, records are now sent at once. One node on ten cores, with 0.35 ms for a WAL write, one run each:
+
+| | Cluster version 5 | Paced | Unpaced at any recent peak |
+|---|---|---|---|
+| 16 writers, per second | 9,550 | 8,120 | 9,960 |
+| 48 writers, per second (CPU µs) | 25,600 (42) | 24,900 (31) | 27,300 (45) |
+| 8,000 independent writes per second, CPU µs | 124 | 85 | 92 |
+
+The last column is the prototype, which did not ask how long the peak lasts, and so cost independent clients 8% more. With the final rule, three alternating runs of 16 writers gave
+10,030, 10,110 and 9,570 writes per second, against 9,730, 9,900 and 9,930 for cluster version 5, and 8,080 to 8,150 with pacing alone.
 
 ## Faults, writes with a TTL, and packing
 

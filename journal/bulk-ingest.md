@@ -29,10 +29,14 @@ A node's 33 GB cross its link three times. At the 184 MB/s of the test machines'
 On separate machines, the first three cut a rehearsal from 378-498 s to 287-463 s for each node. The 2 TB then took 222 to 540 s. About 6 of 240 storage nodes, with 35 to 68% steal, were still dropped.
 
 **When to compress.** Always would cost a saturated event loop three LZ4 passes. A full socket is no signal, because 15 socket buffers hold more than a preload has in flight. So the rule is a
-commit latency of 8 ms, and the work is paid from the loop's idle time. Its effect on saturated pipelined SETs was not measured.
+commit latency of 8 ms, and the work is paid from the loop's idle time. Saturated SETs at depth 16, on one compute node with the disks in memory,
+reached 460, 491 and 471 thousand per second against 479, 516 and 478 on 40fbccf1, in alternation on shared cores. They took 7 to 10% more CPU time each. That covers all changes since then, and the cause was not looked for.
 
-**When to wait.** Plain commands do not say whether they are a bulk load, so the rule uses rates. The first version kept a quarter of the earlier rate over 0.3 s, and still dropped the slow replica:
-a replica's throttle almost stops it until its flush ends. That average now spans 5 s. The price is that a failing disk slows writers of over 8 MB/s for that long.
+**Who waits.** At first every write of the replica set waited, and rates alone told a bulk load from live traffic. That broke the promise that one slow zone does not delay writes. The independent check found it: beside 30 MB/s
+of large writes, a zone that stalled for 200 of every 205 ms raised the p99 of small writes from 0.7 to 248 and 274 ms. Now the loaders name themselves, and only their connections wait. The same run then had 1.0 ms.
+
+**When to wait.** The first version kept a quarter of the earlier rate over 0.3 s, and still dropped the slow replica:
+a replica's throttle almost stops it until its flush ends. That average now spans 5 s. The price is that a failing disk slows loads of over 8 MB/s for that long.
 
 ## Restore
 

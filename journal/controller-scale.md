@@ -146,3 +146,36 @@ the pause after a version, and in a failure each round has a command. So `Servin
 commands. Mock nodes had not shown it, because their reports never change by themselves. Each batch now takes the queued proposals first.
 A unit test requires a queued proposal to share the entry of a requested round;
 [scale-rehearsals.md](scale-rehearsals.md#short-leases-and-groups-at-3000-processes) has the runs.
+
+## Placement and the leader's load, with mock nodes
+
+Placement, with mock nodes on a virtual clock, 60 compute and 30 storage nodes
+(`cargo test -p tercet-cluster --test controller balancing -- --nocapture`):
+
+| After | Ranges per node in `CLUSTER SLOTS` | Most storage peers of a node |
+|---|---|---|
+| 100 failures and restarts | 1.00 | 5 |
+| 100 failures and replacements at new addresses | 1.00 | 5 |
+| Doubling to 120 nodes | 1.00 | 3 |
+| Growing from 3 to 60 nodes, one at a time | 2.80 | 24 |
+
+The same with 150 storage nodes, and preloads that share the disks (`launch` in place of `balancing`):
+
+| Compute nodes | Moves per slot | Ranges per node | Mean (most) storage peers of a node |
+|---|---|---|---|
+| 60 to 600 at once | 0.89 | 1.00 | 4 (9) |
+| Back to the first 60 | 0.89 | 1.00 | 10 (12) |
+| 60 to 600 in nine overlapping steps | 1.49 | 2.49 | 11 (33) |
+| Back to a random 60 | 0.90 | 5.03 | 23 (36) |
+
+Three real controllers with 5,000 mock nodes, each on its own loopback connection without TLS
+(`ulimit -n 20000; cargo test -p tercet --test controller 5000 -- --ignored --nocapture`). This is one
+run of a development build on a busy 32-core AMD EPYC. Mock nodes claim slots instantly.
+
+| Phase | Duration | Leader CPU |
+|---|---|---|
+| Steady state | | 0.31 cores |
+| The leader's zone pauses, until every slot is claimed elsewhere | 1.3 s | 0.59 cores |
+| The zone returns, until it has its slots back | 3.7 s | 0.54 cores |
+
+Each node receives every change, which is 8 KB for such a zone loss.

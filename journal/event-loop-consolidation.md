@@ -33,6 +33,8 @@ At 25,000 operations per second, two loops are together 100 to 110% busy, where 
 A node now tries one loop up to 110%. A wrong guess costs one overload of 5 ms in 4 s. With a threshold of 115%, the reference cluster at 150,000 operations per second
 needed 66.8 and 63.6 µs per operation, against 67.0 and 68.2. Read p99 was 1.5 and 1.0 ms, against 1.3 and 1.1.
 
+Since the first loop [polls](busy-polling.md), a node spreads above 90% utilization instead of 80%.
+
 ## What one loop gains
 
 On the reference cluster at 150,000 operations per second, in three runs each, nodes with `--compute-threads 1` needed 54 µs per operation, and nodes that could use two loops 59.

@@ -7,6 +7,8 @@ One machine has one disk, one kernel and 125 GB, so it can hold neither 33 GB on
 1. **A tenth** (6 compute nodes, 200 GB, 150,000 operations per second). Does a takeover still take 0.3 s with 33 GB on a node, memory for a quarter of it, and separate disks and links?
 2. **The customer's size** (60 compute nodes, 2 TB, 1.5M operations per second). What breaks only there, and where does the time go?
 3. **Scaling.** Does a compute node among 100 serve 80% of what it serves among 6?
+4. **A tenth, again.** The first run missed its targets because successors lacked hot keys: memory truncated their lists, a zone's return dropped a third, and the read limit slowed their loading.
+   Those causes were fixed on one machine at a fiftieth of the size. Do the fixes hold with 33 GB on a node and separate disks and links?
 
 The machines are virtual, with an idle round trip of 2 ms. Their traffic passes through a tunnel with one thread, their speeds differ by up to a factor of two, and their clocks by tens of milliseconds.
 Every figure is from one run unless stated.
@@ -55,7 +57,7 @@ A uniform sample of all players then had 4.46M right answers and no wrong one. A
 | A drain takes 0.8 s with 33 GB, but overloads the two successors | One of them, with 30% stolen, then shed 391 pipelines per second | The same |
 | Three running nodes were taken over, and single nodes were evacuated and restored five times | The controller's log | Not investigated; starvation is likely |
 | A dead storage node's 14 GB were rebuilt at 17 MB/s | 81 of 205 slots after 8 minutes, which included a restart by the zone's loss. The sources gave most of their reads to loading compute nodes, and were half idle | [Open](storage-rebuild.md) |
-| After a silent zone or an evacuation has ended, the successors lack a third of all hot keys | 7M and 6M were awaited. The first had fallen below 0.5M three minutes later | Open: another failure in that time is partly cold |
+| After a silent zone or an evacuation has ended, the successors lack a third of all hot keys | 7M and 6M were awaited. The first had fallen below 0.5M three minutes later | [Fixed](warm-returns.md) |
 | Halving the rate and doubling the depth saved little | The tunnel went from 60 to 52% of a core, and the packets sent from 17,000 to 13,000 per second, of which 2,500 were replies | Open: confirmations and appends follow the clock, not the load |
 | A read of the log met a recycled WAL segment | One warning, and needless snapshots | Fixed in 1ba68a56 |
 
@@ -115,3 +117,37 @@ It takes a read of 15 ms for a stall, and on a busy core with steal such reads a
 
 The first build took 378 to 498 s for each node. In seven of the eight replica sets, the third replica was dropped for lagging and never caught up during the load. One then needed 15 more minutes.
 With 9aff8ce2 it took 287 to 463 s, no replica lagged, and the runs took 14 GB on a node instead of 16 to 20. The storage nodes' single cores were the limit in both.
+
+## A tenth, again
+
+Commit b1dbc1ce, with the same compute nodes and default settings, storage nodes of two cores, and six generators. It ran 18 minutes at 150,000 operations per second and depth 4.
+These machines were more starved than the first ones: one compute node had about 30% of its CPU time stolen throughout, one storage node 60%, and the generators 7 to 44%.
+
+| Phase | Limit | Half; 90%; last | Before | Where the time went |
+|---|---|---|---|---|
+| Preload, by compute node | 130 s | 290; 379; **379 s** | 463 s for the last | Waiting for commits of 25 to 80 ms. The last two nodes had the slowest ones |
+| Warming the successors, to 99% of the lists | 17 s, and a minute until keys are listed | About 137 s; the last by **188 s** | 279 s at 2 TB | Sampled every 50 s |
+| A read, once sent | 4 ms | Typical **18 ms**; slowest 1% **93 ms** | 12; 37 | The median compute machine was 66% busy, half of it in the server, and had 10% stolen. A read waited 10 ms for its confirmation and 2.4 in the queue |
+| Return of a crashed node, at 3,000 IOPS | | **152 s** from its start | Over 8 minutes | Loading its hot keys |
+
+| Fault | Disks | Slots served after, s: half; last | Late in the first 2 s | Recovery; collateral, s | Late in the 10 s before | First run's recovery |
+|---|---|---|---|---|---|---|
+| Pause of 15 s | Unlimited | 0.42; 0.42 | 0.55 s | 4.15; 22.9 | 0.85 s | |
+| Pause of 15 s | 3,000 IOPS | 0.36; 0.46 | 0.60 s | **1.45**; 9.05 | 1.55 s | 2.55 |
+| Silent zone with the leader | Unlimited | 0.48; 0.59 | 0.95 s | 20.35; 19.2 | 3.7 s | |
+| Silent zone with the leader | 3,000 IOPS | 0.60; 0.72 | 1.25 s | **5.2**; 4.15 | 5.05 s | 7.95 |
+| One zone 40 ms slower | Unlimited | 1.2; 1.3, from the first of two changes 0.3 s apart | 1.4 s | 48.85; 46.85 | 1.55 s | 4.45 |
+| Crash | 3,000 IOPS | 0.36; 0.50 | 2 s | 51; 49.9 | 6.3 s | 0.35 |
+
+**The fixes hold.** The default `--max-memory` held all but 0.7% of the followed keys at worst. After a pause, a successor had about 600 misses per second instead of 2,800. After a zone's return, the median node lacked 1 to 5% of its hot keys instead of a third.
+
+**The targets are still missed.** From 8 to 63% of the windows were late before any fault, so most of each recovery time is not the takeover's. Two rows show more than noise:
+
+- After the crash, the starved node was a successor. With 1.5 times its load it shed 135 pipelines per second, and its requests took 56 ms against 11 on the others, for three and a half minutes.
+  Before that it was too little late for [load to leave it](starved-nodes.md), and afterwards that rule skips a node that holds another's slots. This is L11. The next step is to let such a successor pass slots on.
+- With the slow zone evacuated, three of the four remaining nodes took 31 to 37 ms for a request, and 2 to 50% of all requests were late. Their machines were 72 to 81% busy or stolen, and each tunnel has one thread. Which of the two was the limit is not known.
+
+When the second zone returned, its nodes accepted their slots before their own zone's replica had caught up, and were taken over again, for an outage of 3.1 s. [A later change](warm-returns.md) makes them follow another zone's replica; it has run only on one machine.
+
+No generator saw a wrong answer. A recorder's 10.8M operations through all faults were linearizable, and its longest gap was 5.1 s. Its check still failed, because 542 key groups had no final read:
+one pass over the overloaded node outlasted `--final-read-timeout`, and slots moved away meanwhile. So the last writes to those groups are not verified.

@@ -57,7 +57,8 @@ With eight loops on 32 cores, one run at depth 1 gave 319,000, against 130,000 f
 - **A reader that loses its core stops the slot,** as soon as a writer waits for it. With 9% steal, eight loops at depth 16 served 353,000, less than four loops without steal. With 19% steal, 14 loops
   served 109,000. Those are single runs, and the cause is inferred. Only reads without a lock, on copies of the changed leaves, would avoid it.
 - On the owner, transactions and scripts keep the exclusive lock.
-- The target at depth 1 needs about 12 cores for the servers and as many for the generator. One attempt on 32 cores, with 12% steal and followers that were still loading, did not sustain it. It is untested on separate machines.
+- The target at depth 1 needs about 12 cores for the servers and as many for the generator. On a quiet 32-core machine it was not sustained in three rounds: the compute nodes used 18 cores, 29 µs for each operation with storage,
+  beside 9 generator and 4 proxy threads. At depth 8 all three rounds kept up. It is untested on separate machines.
 
 ## Wrong guesses
 

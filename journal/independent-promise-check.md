@@ -408,3 +408,94 @@ None was weakened.
 
 Forwarding met signals only: no partition, TLS or real client library. Takeovers and heals in large clusters were only read, since no run had more than six compute
 nodes. Controller data of format 2 was not opened. The patches to Lua, the `unsafe` code, the disk scheduler, the engine's read path, and the changes to import and export were not read.
+
+## Repeat for cluster version 6
+
+This check is by a model that wrote none of the product's code. It covers the changes since 40fbccf1, and is one command, `xtask/promise_check/promise_check.py`.
+
+At e1a11607, **no reply was wrong and no acknowledged write was lost. One random schedule exceeded the 10 s of P5**, for one slot on one connection, so the command exits with status 1.
+
+### What the manual now also promises
+
+| Promise | Source | Check |
+|---|---|---|
+| With `--host`, the replica in the owner's zone confirms a read, which is still linearizable | guarantees.md, Read modes | Every run has `--host`. One fault cuts off an owner together with its local replicas. Stopped clocks were not run |
+| A successor holds the hot keys, and serves no outdated one after a takeover, a second failure or a scale-out | hot-keys.md | The record |
+| A read replica is never stale, shows no uncommitted write, and keeps a pipeline's order | read-replicas.md | The record, in which each acknowledged write is also read at once at another endpoint; `tercet-chaos --replica-reads`; `replay` with its readers at replicas, as a temporary variant |
+| A JSON document has the guarantees of any value, also in the feed, a standby and a backup | json.md | The record, for six commands on top-level members |
+| A conditional EXEC tests its condition atomically, and a null reply means no effect | commands.md | The record, for `IFEQ`. A null reply counts as a read |
+| `UNKNOWNOUTCOME` with "not executed" never takes effect | request-order.md | The record |
+| The feed has each committed change, whole transactions and each slot's order, and repeats only identical lines | changes.md | It is the order that must explain the record. It is killed and resumed |
+| A feed into a stream has each line exactly once | changes.md | Compared with the first feed, for one slot. The stream is in the failing cluster |
+| A standby shows a past state of each slot, with whole transactions. A planned failover loses nothing | standby.md | Its reads must match ascending states. It is read back after `demote` and `promote`. `--abandon-source` was not run |
+| `inspect` prints the keys at the end of the backup | inspect.md | Compared with the final state, for six slots. `--time` and `--since` were not run |
+| Parts of a restore or an import add up, and `--finish` succeeds only then | backup.md, migration.md | Three parts that end inside groups of 64 slots; single cases with killed parts and `--exact` |
+| `drain --permanent`, a scale-out and a storage replacement lose nothing | deployment.md | The record, with a crash while the interim successors are in force |
+| A rebuilt replica has exactly its peers' data, also between two releases | storage.md | Its zone's owners restart and load from it. The scrubber must find no difference |
+| 40fbccf1 upgrades by a rolling restart, and rolls back until the finalization | deployment.md | `tercet-chaos record` throughout. 40fbccf1 restores a backup that the new binary made before the finalization |
+
+### The checker
+
+`replay` gets the order of writes from a list that each of them appends to, so it has no plain writes, and Valkey is its model, so it has no JSON.
+Here every write stores a unique ID, and the change feed supplies the order. The feed need not be trusted: if any order explains all replies in real time, the
+history is linearizable. A second model applies the feed's lines, and must equal the model of the commands after each transaction.
+
+The load is an open loop, and a fifth of it uses a slot map of up to 16 s ago, so deposed owners and unlisted replicas keep getting requests. Beside it, bursts of large values
+exceed `--max-memory`, and memtables of 2 MiB cause constant compaction. Partitions are nftables rules, so TCP sees real loss, also on the links between compute nodes,
+which `tercet-chaos` cannot cut.
+
+Each run plants 16 violations in one slot's history, and fails unless the checker names each correctly. One defect was also planted in the server: a follower accepted
+a read index from up to 5 ms before the read. Two runs of 20 s each found it, but only in one slot of 48, at a load average of 80. A smaller lag could therefore pass a short run.
+
+### Findings
+
+The first three findings came from reading, and were then reproduced. The last came from the final run.
+
+| Finding | Evidence | State |
+|---|---|---|
+| One slow replica delayed every write of its replica set, once an owner wrote over 8 MB/s (F3) | Write p99 of small SETs beside 30 MB/s: 248 and 274 ms if the replica stalls for 200 of 205 ms, and 360 ms if its link carries 12 MB/s. 40fbccf1 has under 1 ms | Fixed in 3834c4d3 |
+| Parts of an import with different versions of a function library all succeeded, and the last one won | Two files that a single import refuses | Fixed in 16a99b61 |
+| Since e5237d49, the JSON deltas that a flush drops depended on a random hash. Its two computations then differed on all three replicas, and all writes stopped | Three `JSON.SET` commands on 400,000 elements; 63 failed flushes | Fixed in b1dbc1ce, before any release |
+| A connection that names itself ioredis got `UNKNOWNOUTCOME` for one slot for 10.69 s, although the slot's owner was healthy and acknowledged other clients' writes (P5) | `random-21001`, once. It was not repeated | Open, as O21 |
+
+In that last case, a node that had forwarded an ioredis write for the slot was cut off, which opened the connection's retry window. Six seconds later another node failed, and the
+owner took over some of its slots. By `RetryWindow::refuses_write`, a second recovery extends a window that is still open, and the window keeps refusing the slots of the first. Each lasts
+up to 5.5 s for a client whose writes have gaps, which fits the times in the record. The owner's power loss ended the observation. This explanation comes from the logs and the code, and a unit test of that function shows such a refusal. It was not repeated on real processes.
+
+Wrong guesses: compaction and rebuilds copy compressed blocks, so members of about a block's size seemed likely to break a large key's index. 48,000 random commands
+with such members matched Valkey through eight rebuilds and restarts. Compressed frames are gated on the cluster version, and 40fbccf1 ignores the new field of the `identity` file.
+The layout with three replica sets applies only to a new cluster, so an upgrade does not meet it. The pace of confirmations decides only when a renewal leaves, not what confirms a read.
+
+### Recorded runs
+
+Release builds. The final run had 12 cores and seed 21, and took 9 min 14 s while other tests raised the machine's load average to between 34 and 102. Its gaps are therefore no measure of recovery time.
+
+| Part, at e1a11607 | Faults | Checked | Longest gap | Violations |
+|---|---|---|---|---|
+| `features` | 19 sequences | 96,215 writes and 276,416 reads, with 146,865 at replica ports and 15,873 at the standby | 4.06 s | 0 |
+| `three-sets` | 19 sequences | 135,614 writes and 388,057 reads, with 205,926 at replica ports and 22,447 at the standby | 2.72 s | 0 |
+| `upgrade` | 27 restarts, 5 lost disks, 5 crashes of an owner and one of all nodes | 2,169,660 operations | 2.54 s | 0 |
+| `chaos` | 99 | 2,385,480 operations | 3.09 s | 1, the one above |
+| `game`, at 10,000 operations per second | A crash, a pause of 15 s, a zone's loss | Three runs of 25 s, in which 899, 268 and 432 operations failed | 0.47 s | 0 |
+
+| Earlier run | Product | Result |
+|---|---|---|
+| All five parts, one or two times each | bbda1998 | No violation. `chaos` had 105 faults |
+| All five parts | 5e2bea19 | No violation. `chaos` had 115 faults. It and `three-sets` had gaps of 8.14 and 7.94 s at a load average of up to 160, whose cause is unknown. Alone, the fault of the second had 0.90 s |
+| The slow replica of the first finding, in six cases | 5e2bea19 | Write p99 of 1.4 to 4.1 ms, from up to 401 |
+| 24 producers that repeat `XADD IDMP` through eight faults | A development build after e5237d49 | Each of 51,419 messages once, also on a standby and in a restored backup |
+| `tercet-chaos record` on one event loop that shed 363,847 pipelines | 5e2bea19 | No wrong answer in 304,405 operations. The refusals lasted over 10 s, as long as the overload |
+
+### Not checked
+
+Stopped or wrong clocks, TLS, users and real client libraries were not in these runs, and all ran on one machine. A follower's own confirmation of read indexes (fe413016) was
+read and ran under all faults, but its comparison of clocks met no stopped one. `--abandon-source`, nested JSON paths under faults, and the changes to full disks beyond one `fill-disk` fault were not run.
+
+### Changes to tests
+
+| Change | As strict as before? |
+|---|---|
+| Two messages of `--finish` | Yes. The tests still require a failure and its text |
+| `tercet-chaos` takes `UNKNOWNOUTCOME` with "not executed" for a refusal | Stricter: that write must never take effect |
+| `returns.rs` accepts any preload that is not urgent | Not by itself, but `launch.rs` now requires the exact preload of each kind of move |
+| The import tests' proxy answers the loader's `CLIENT SETINFO` itself, and the rename test waits longer for its script | Yes, and that script's reply is now checked |

@@ -147,3 +147,26 @@ Its generator lag of 86 ms at p99 showed the problem.
 
 The slow-zone run showed that the reference cluster has no room for an evacuation. Four nodes then serve 75,000
 operations per second each, and at 28 µs that is all of their two event loops.
+
+## Peak load with lease reads
+
+These figures are for cluster version 4, and were not repeated with zone reads.
+
+300,000 operations per second with 1 ms between zones and [pinned threads](../docs/benchmarking.md#measuring-tail-latency). The event
+loops are about 75% busy, so a little steal causes queueing. Size compute nodes for more than 1.5 times their load.
+
+```sh
+tercet-bench suite latency --systems tercet
+```
+
+| Case | Method | Result |
+|---|---|---|
+| Healthy | 5 minutes, 1.4% steal | Reads 0.11/2.4/79, writes 2.2/7.8/88; 26,900 operations per CPU-second |
+| Its seconds without steal | Median of 61 | Read p99 0.28, write p99 2.75 |
+| One zone's disks stalled for 60 s | Median of the seconds with under 0.25 cores stolen | Write p99 3.6, against 3.5 before; 34 while the zone catches up |
+| One zone 40 ms slower, once it is evacuated | The same | Write p99 3.9, against 2.8 before |
+| Mass expiry, a large delete, 1 MB values, deep pipelines or long scripts beside the load | One node, storage in memory | Read p99 0.33 to 0.64, against 0.31 |
+| 10,000 clients connect at once | The same | Read p99 1.1 to 2.5 |
+| INCR of one key | 1,000 connections, 8 event loops, closed loop | 210,000 durable writes per second |
+
+With 7 to 13% steal, the disk and zone faults also caused timeouts: four nodes have no spare capacity at this rate.

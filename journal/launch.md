@@ -39,12 +39,33 @@ and end together. With the nodes' 13 MB/s against a limit of 12.5 in a separate 
 
 That table is from the third row. With `game` and 300,000 players, each step took 4 to 8 s and the shrinking 6 to 9 s, in two runs under the conditions of the last row, which had 43,000 and 60,000 timeouts.
 
-**The latency target is not met in any run.** On ten cores, read p99 rose from 0.5 ms to 68 ms while 45 processes shared them, and the generator's own lag had a p99 of 13 ms. In the runs with timeouts, that lag was 22 to 34 ms.
+**The latency target was met in none of those runs.** On ten cores, read p99 rose from 0.5 ms to 68 ms while 45 processes shared them, and the generator's own lag had a p99 of 13 ms. In the runs with timeouts, that lag was 22 to 34 ms.
 So lack of CPU time is the likely cause, but that was not shown: the final build never ran a launch on an idle machine, and the suite's case of five minutes never ran.
 Replica moves also cut the slot map into small ranges that then move separately, which gave up to 19 ranges per owner during a shrinking.
 
 **Storage moves wait for the successors.** At constant load, 3 to 6 storage nodes took 54 s beside a doubling of the compute nodes, or about 12 s for each zone. During the ramp, two thirds of the first zone had moved after
-135 s: successors always lack the keys of new logins, and those reads come first. Giving copies the same priority would also put them ahead of a claimed slot's scan, and was not tried.
+135 s: successors always lack the keys of new logins, and those reads come first. Copies now share the disk equally with those reads.
+
+## On an idle machine
+
+32 cores, 40,000 players, 5,000 to 50,000 operations per second within 150 s, disks of 300 reads and 12.5 MB per second, and the same four steps. One run each:
+
+| Build | Slots moved in each step | Busiest node, over its initial rate | Read/write p99 in ms: steady; growth; peak | Failed until the peak's end |
+|---|---|---|---|---|
+| Copies get half of the disk, also from handoffs | 0; 96; 4,985; 433 | 9.3 | 0.91/1.77; 1.98/3.15; 2.19/6.08 | 0 |
+| **Handoffs first, and read from one replica** | 10,917; 6,554; 2,771; 4,589 | 2.8 | 1.01/1.89; **1.34/2.25; 1.14/2.40** | 0 |
+
+The two changes were not measured apart. On ten cores the first build's predecessor had 17/27 ms during the growth, so the earlier peaks were lack of CPU time: the servers use 10 cores at the peak.
+In windows of 6 s, read p99 is at most 3.1 ms, in those with a wave of handoffs, whose pauses take up to 44 ms.
+
+**A handoff read 2.5 times its size.** I took it for readahead, which was [another waste](storage-amplification.md#scans-over-many-files). A log of each request showed digest requests: a scan without an owner's epoch counted as a backup's, so a peer
+read every slot too, and each hedge between the two peers started that again. A confirmed slot now answers a handoff's target alone, as it does a successor. A planned snapshot hedges only after 1 s.
+
+**The ramp down fails, in both runs:** 15,000 and 27,000 requests timed out or were shed between 216 and 231 s, before any node was drained. 36,000 players log out in 15 s, and each writes a save of 40 kB, which is about 100 MB/s.
+Only 4 to 6% of the replicas had moved, so three storage nodes took nearly all of it, and write p50 reached 250 ms. I suspect their append throttle, since compaction can read only 12.5 MB/s, but did not confirm it.
+The disks could not have moved the replicas in time: six nodes need 120 s of all reads, and the handoffs took them. A launch with the storage nodes added beforehand was not run.
+
+After the ramp, the drains caused no failure, and read p99 was 1.2 to 1.6 ms. They moved only 1,033 slots in 60 s, because a permanent drain preloads all keys from the same disks.
 
 ## Decisions
 

@@ -44,7 +44,7 @@ Writes of 100 KB went from 48 to 77 when single writes were refused in the wait 
 Serving the newest request first was not built: a closed loop just below the limit would bury requests, and so keep the shedding on for ever. Holding back new connections
 would suit this generator, whose handshake may take 5 s, but not a library that applies its command timeout to the handshake.
 
-**The limit.** Beyond about a thousand waiting connections for each loop, the others time out and reconnect, which costs more than a refusal. The generator reconnects
+**The limit at that time.** Beyond about a thousand waiting connections for each loop, the others time out and reconnect, which costs more than a refusal. The generator reconnects
 only 400 times per second and thread. Clients that reconnect at once would leave less goodput, which was not measured.
 
 ## Commits stalled in a long round
@@ -63,7 +63,51 @@ where they had reached 73%. The table compares limits on ten cores of a busy mac
 | 25 ms | 58, 31, 49 | 67, 41, 71 |
 | 200 ms | 58, 51, 62 | 65, 37, 85 |
 
-Each shorter limit lost every pair, and the last row is within the noise. So the loop spends over 25 ms at a time on finished replies. Why an interruption costs goodput is not known, and is the next thing to profile.
+Each shorter limit lost every pair, and the last row is within the noise. We concluded that the loop spends over 25 ms at a time on finished replies. That was wrong: with pipelines, counters later showed at most 2 ms, so these pairs differed by noise.
+A round is one time slice again.
+
+## Replying just before the timeout
+
+Pipelines of 16 on 5,000 connections had a goodput of 45, 62 and 50% in three runs of 12 s, with the limit of 200 ms. A profile and counters in the loop showed where its time went:
+
+| Work | µs each | Per second | Share of the loop |
+|---|---|---|---|
+| Executed pipelines | 55 to 59 | 9,700 | 55% |
+| Refused pipelines: a read and a send | 17 to 20 | 5,000 | 12%, their limit |
+| Connections that timed out: the close, the new connection and its handshake | about 100 | 2,000, the generator's limit | 20% |
+| The rest, mostly the runtime, events and the links to storage | | | 13% |
+
+**The limit.** `C` connections that get each reply after `W` need `C / W` turns per second. If an execution costs `e` and a refusal `r`, the loop executes `(1 - r C / W) / (e - r)` of them.
+With `e` = 55 µs, `r` = 17 µs and `W` = 232 ms, that is 92% of the capacity, and 96% if `W` were the whole timeout. The loop executed requests after 125 ms and refused them after 200 ms,
+so it needed 15,000 refusals per second. It had time for a third of those, and the other clients timed out and reconnected, at five times the cost.
+
+Each row adds to the one above. Each is one run of 12 s on ten cores whose speed varied by 30% within a run, so only large differences count.
+
+| Change | Goodput, % | Worst second, % | Normal after, s |
+|---|---|---|---|
+| None | 50 | 37 | 3.15 |
+| Execute and refuse at 80% of the timeout, with a quarter of the time for refusals | 59 | 43 | 1.10 |
+| Execute at 90% and refuse at 94%, with a third | 77 | 68 | 0.90 |
+| A connection that its client has closed leaves the queue at once | 64 | 19 | 2.25 |
+| The margin follows the measured service time. The loop collects all events once requests wait for 50 ms, and so sees the first timeouts at once | 87 | 53 | 1.00 |
+| No underestimates of the timeout | 98 | 88 | 0.85 |
+
+The timeout is the least of several upper bounds, so one wrong bound lasts for the whole overload. Three were found, which made a timeout of 250 ms into 114, 170 and 96 ms:
+the time was read only at the start of a long round; a second event of a closed idle connection counted as abandoned input; and a write that waited for commits omitted its time in the socket.
+
+On a quiet machine, whose capacity was 217,000 to 264,000 per second, three runs of the last row had 80 to 83%. With `r` = 0.31 `e`, the formula gives 74 to 86% there. **So the target of 90% needs a cheaper refusal**, of which about
+two thirds is the `sendto` on loopback. Writes of 100 KB had 73 to 86%, where an earlier build had 78 to 92% in other runs. Refusing one means reading it, and that case was not profiled.
+
+Independent testing (model-run) then found that clients which half-close with their request started the shedding: one run refused 3,875 pipelines, and none after the fix. Only an end of input that arrives after its request now counts.
+
+The last runs were of 12 s on ten cores of a shared machine. With that fix, pipelines had 72, 81 and 105%, against 48% for bbda1998 in one run, and large writes 86 and 89%, against 43 and 38%.
+One run of pipelines between them, on a build without that fix, **had only 8%**. It was already late throughout the two seconds before its surge, at half of the capacity. The cause is not known, and may be other load on those cores.
+
+| Also considered | Verdict |
+|---|---|
+| Time slices of 1 ms | 85% against 64% in one pair, but the counters showed the same cost per pipeline. Not kept |
+| Refusing or closing on another thread | Not built. It would raise the figure only by using a core that the benchmark leaves idle |
+| Holding back new connections | Still not built, for the reason above |
 
 ## TRYAGAIN after a cold takeover
 
@@ -76,3 +120,13 @@ disks of 1,000 IOPS, in one run each.
 | 25,000 | 4,377 | 125,100 | 44,500 | 3,959 | 40,300 |
 
 The counts are since the node's start. The other 86,000 fetches were refused within the compute node.
+
+### The wait of go-redis and redis-py
+
+Other libraries get this error at once. For these two its last byte waits 50 ms, for the end of the pipeline. Three ways to avoid that were examined by their source, and none was built:
+
+| Option | Why not |
+|---|---|
+| Reply at once, and refuse what follows within 50 ms | The next input is usually another caller's, from the pool. It would be refused too, and then wait, so the connection is held all the same |
+| The same, but let later reads execute | With a fifth writes, that postpones the wait by five requests, and gives it to a caller whose slot is healthy |
+| Take input under 512 bytes that ends with a request for a whole pipeline | redis-py sends a large command with a system call of its own, and go-redis's buffer size is a setting. The rest of such a pipeline would execute, and be repeated |

@@ -51,15 +51,4 @@ Storage used 3.0 to 3.2 cores in every row. The last row is as fast as the kept 
 
 An earlier series with 1,000 connections and cold followers collapsed in all 16 runs, to medians of seconds. A miss then took a probe, a fetch and a second probe in turn. The fetch now overlaps the first probe.
 
-## What stands in the way
-
-A replica read takes twice as long as one at a remote owner, and the target is the same time. The limit of this design is the round trip, half of the probe interval, and the owner's confirmation:
-1 + 0.13 + about 0.2 ms, plus the client's own hop. The estimate before the measurement was 0.4 ms above a remote owner's read, and the result is 1.5 ms above it.
-
-The pace is not the cause, since doubling it changed nothing. The rest was not broken down. The first step is to time each of these:
-
-- Four wake-ups of busy threads: the `read-index` thread twice, the owner's first event loop, and the client's event loop. Even reads at a local owner went from 0.43 to 0.58 ms, as the nodes used 47% more CPU time.
-- The pull, which follows the answer, and is repeated while the local replica's disk lacks the record. Hot slots need one for most answers. It could be sent with the probe, and held at the replica until the record is durable.
-
-Two ways to remove the owner's confirmation from the path were rejected. Asking two replicas for the epoch in parallel doubles the probes' packets. Using the follower's clock as the second host's
-needs a wider tolerance than 2 ms, which weakens the stated assumption.
+A replica read thus took twice as long as one at a remote owner. [replica-read-latency.md](replica-read-latency.md) has the causes, and the changes to the confirmation and to pulls that followed.

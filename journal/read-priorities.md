@@ -22,6 +22,33 @@ Each priority leaves the lower ones 1% of the reads.
 **Floors starved the fetches.** Compaction and log reads may pass higher priorities at a multiple of the append rate. An independent test (model-run) had appends for which that exceeded the disk, and no fetch
 was admitted for 40 s. A floor now takes at most a third of the rate, and fetches always get half of the reads. With half of that test's players, a silent zone then took 0.40 s to recover from, without collateral.
 
+## Why the limit was far below an unlimited disk
+
+On separate machines the allowed rate was 20 to 40 MB/s on disks without a limit, and a rebuild got 17 MB/s. I expected one cause: a thread that waits for a core sees a slow read. The model then got two cores that
+pause for 8 ms on average, and flows that pause. It showed three causes, of which that one was the smallest. Figures are for 3,000 IOPS and 125 MB/s beside 250 fetches per second, over four seeds or one:
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| An unused rate fell by 10% every 100 ms, and needed 2.4 s to return. A compute node's pacer pauses every 3 s, and its streams move between replica sets | A rate that the disk has served halves in 7 s | A load that works every other second: 6% of the disk meanwhile | 80% |
+| A copy had the lowest priority but one | It has a high one for half of the disk's time, measured in the rate that each read would reach first | 1 to 3% beside any load | 46% beside scans. Beside hot keys, 70% of the bytes, and they keep 64% of the reads |
+| Late threads, at 40% steal | A stall must exceed the recent delays of the pacing threads' timers | Keys 1,720 to 1,820 per second; snapshots 76 to 86 MB/s, and 2 with one seed | 2,370 to 2,430; 102 to 107 |
+
+Late fetches at that steal are 0.1 to 0.8%, against 0.03 to 1.4% before and up to 0.3% without a limit. Without steal, the results for a throttled volume are unchanged.
+
+| Way to recognize a late thread | Verdict |
+|---|---|
+| The thread's `schedstat` around each read | It misses a virtual core that the hypervisor wakes late, which is most of the steal on a half idle machine |
+| An asynchronous read, which counts only if a timer has seen it incomplete | The interrupt can be on another core, and each stream needs an AIO context |
+| Count only stalls in three windows in a row | At 30% steal, two thirds of the windows have one |
+| **The overshoot of the sleeps that pacing makes anyway** | Some thread sleeps whenever the limit matters, and it is scheduled like the readers |
+
+That high priority at first preceded the handoffs too, which [delayed a launch](launch.md#on-an-idle-machine). It now does so only while a peer is down or lags.
+
+With each storage node on one core beside two busy processes, on a loaded machine, 740 MB of runs were copied in 13.3 s against 16.6 s (one run each). The allowed rates were then two to three times the used ones.
+
+**What remains.** A disk that itself stalls for 20 ms three times a second, beside fetches that are most of its reads, still holds a scan at 2 MB/s in most seeds: the stalls could be the fetches' fault.
+A load that works one second in five gets 11% of the disk instead of 5%. A longer memory would help it, but the first reads after the end of a volume's burst credits would stall fetches for 100 ms.
+
 ## A cold takeover
 
 Without a warm successor, a node's misses exceed the disks. Pacing them costs little then, and ends the stalls: in the model, 0.2% of the other slots' fetches are late instead of 7.5%, and none is refused. On a fast disk

@@ -56,6 +56,7 @@ Without a new client, GLIDE did not leave the node within 15 s, with or without 
 |---|---|---|
 | redis-rs answered nothing for 60 s after a storage outage, in three of three runs | The node had closed the idle connections to its follower ports too. Each cost the library a retry, and its pause doubles with each | Those stay open |
 | An idle GLIDE client's burst of writes after a crash was reordered in 5 of 9 runs | It sends each write to a random endpoint. The new owner executes a late write that is alone on its connection, and now had four connections | Only on its first port. No reordering in 30 runs |
+| With few `--follower-ports`, a `SCAN` through a replica could continue on another primary, and miss keys without an error. Found by reading | A drained primary's port went to the next one at once | A port is reused after 30 minutes, the longest pause of a scan |
 | A listed port refused connections after a partition | Linux gives a socket that was bound to port 0 another port when it listens again | It is bound by its number |
 | One read of GLIDE failed when a drained node exited | GLIDE reloads its map at most every 15 to 30 s, and reads from the unlisted replica until then | The node waits for such readers |
 
@@ -70,7 +71,25 @@ and every read of a hot slot would wait for a commit. It stays a known issue.
 The second follower does not make a second failure warm in a cluster of more than three nodes. A node and its successors form a triple, so after two failures in one triple its last node would have three shares,
 and the planner spreads the groups over cold nodes instead. With three nodes, the last one is warm. That was not measured.
 
+## A silent, slow or overloaded replica
+
+One slot, with its clients in a follower's zone, 1 ms between zones and a timeout of 250 ms. One run each on ten cores. The faults had 8,000 reads and 2,000 writes per second.
+
+| The follower | Write p50; p99 before, ms | In the worst second | Reads were late for | Its own slots moved after |
+|---|---|---|---|---|
+| Is killed | 2.6; 3.1 | 2.5; 5.6 | 0.05 s | 0.23 s |
+| Is paused | 2.5; 3.4 | 2.5; 6.4 | 0.25 s | 0.23 s |
+| Has 40 ms more on all links to other nodes | 2.5; 3.4 | 2.6; 6.7 | 0.30 s | 1.40 s |
+| Is offered 30,000 ranges of 2,000 members per second, and serves 11,000 | 2.6; 4.1 to 6.9 | 2.8; 7.3 | It stays listed, and cheap reads take 5 ms instead of 1.7 | |
+
+Seconds without a fault had a write p99 of up to 6.0 ms in these runs.
+
+## Other deployments
+
+Each was run once by hand, with no wrong or failed request: `game` with TLS on all ports, and the Helm chart under redis-py with replica reads through an installation,
+a scale-out from three to six compute pods, a scale-in and a rolling upgrade. All replicas were listed within 1.1 s of each step's end, and the slowest write with its read took 0.14 s.
+
 ## The default
 
-Unused, the flag costs 12% of the compute nodes' memory, and no CPU time or traffic that three runs could show. It also doubles the connections of libraries that connect to every node,
+Unused, the flag costs 12% of the compute nodes' memory, and no CPU time or traffic that four runs could show. For 2 TB that is 7 more machines beside 60. It also doubles the connections of libraries that connect to every node,
 and needs open ports. Only clients with a replica setting gain, so it is off.

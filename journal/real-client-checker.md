@@ -59,6 +59,46 @@ In 2 of 60 planned moves, on a machine with a load average of about 100, ioredis
 Its session for a tunnel did not know that ioredis must wait for a load, and replied TRYAGAIN. ioredis 6 then sends each command of a pipeline to a random node. A tunnel now carries that behaviour.
 The timing fits that cause and a test reproduces it, but those two runs were not traced.
 
+## Three more runs
+
+Each had 20 crashes, 60 planned moves and 20 evictions, on a machine with a load average of 40 to 150. The last two are development builds. No write was lost or applied twice, and no eviction caused a violation.
+
+| Library | bbda1998 | ea6b8363 | 4f288dcd |
+|---|---|---|---|
+| ioredis 5: unawaited writes reordered in moves (C4) | 11 | 7 | 2 |
+| ioredis 6: the same | 16 | 11 | 3 |
+| node-redis: the same | 0 | 1 | 0 |
+| GLIDE, redis-py, redis-py with asyncio, go-redis | 0 | 0 | 0 |
+| redis-rs: transactions that lost their WATCH; that replied null although executed (C1) | 25; 1 | 14; 1 | 18; 2 |
+
+The fall for ioredis is probably the machine's load, since no change aimed at it. In the first two runs, go-redis's `Watch` had not left the crashed node after 6 s in 8 of the 20 crashes: by its source, a failed dial there reloads no map.
+A few callers of a shared node-redis client also took over 6 s, because their commands timed out after 5 s in its queue.
+
+BullMQ's `add` lost, repeated and reordered no job through a crash, with 8 producers that each had about 60 errors. GLIDE's hang in a scan (O19) also happened in two of four runs with Valkey 9.1, so it is in the library.
+
+## More seeds of the state machine's test
+
+CI runs 200 seeds of each of its 158 scenarios. Seeds 200 to 3,199 had 85 violations, and seeds 3,200 to 5,199 had 8 after the first fixes. The rows give the cause of the traces that were read, one to three of each kind. Each fix has a test that fails without it.
+
+| Runs | Cause | Result |
+|---|---|---|
+| 18: fred, go-redis, redis-py, valkey-py and redis-rb 4 | A barrier counted its gap from the last refused request, so requests for other slots, or the rest of a partial one, did not prolong the refusal | Fixed. A library with one caller always needs a full gap |
+| 36: node-redis and StackExchange.Redis | A write that had changed nothing awaited its confirmation when its node paused. It got MOVED, and its retry followed the client's later writes | Fixed |
+| 1: ioredis | The owner refused a forwarded read, and the forwarding node the writes behind it, so the owner opened no retry window | Fixed |
+| 3: ioredis | A retry after a pause came through a third node, and a tunnel carried only the window of a crash | Fixed |
+| 1: Lettuce 6 | A slot moved twice. A forwarded request and the one behind it were redirected to different nodes | Fixed |
+| 22: ioredis with WATCH, as in seed 269; 1 without | The model omitted the retry window after a takeover, and took a planned move for ended once a key was evicted | The model is corrected |
+| 1: GLIDE | A transaction on a new connection, long after a pause | C1 |
+| 9: node-redis, as in seed 314 | A pipeline arrived for over a second after its first MOVED, and then had a gap of over 50 ms | C12 |
+| 1: redis-rb 4 | The node that its write was forwarded to paused, which closed its connection | C3 |
+
+## One reordered pipeline of ioredis 6
+
+In one CI run with a load average over 100, `pipelines_keep_their_order_across_handoffs_and_evacuation` stored the sixth write of a pipeline after its second. The slot had moved seven times, at intervals of 0.6 to 1.2 s, without a takeover.
+28 more runs, three at a time on one core each, did not reproduce it, so **the cause is not proven**. By its source, ioredis 6 sends each redirected command of a pipeline again by itself, as its reply arrives. If the redirects arrive in parts,
+those are unawaited writes, which a second move can swap (C4). The former owner stops forwarding after 0.5 s, which in that run was just when the next move began. Withholding the redirects until the pipeline's end, as for fred, should prevent it,
+but would delay each redirect of a busy connection by up to 150 ms. It was not tried.
+
 ## Load shedding and an ioredis without a name
 
 20 clients of ioredis 5 with `disableClientInfo` sent bursts of five writes while 400 connections overloaded their owner. All 20 reordered writes, because an unnamed library was taken to have one caller

@@ -28,32 +28,4 @@ needed a second one. A cold follower ran about 100 threads. Now the fetch starts
 | Cores of the compute nodes | 2.67, 2.62, 2.60 | 2.30, 2.25, 2.26 |
 
 The same commit includes the change to evicted keys, and the later binary also has unpaced confirmations of probes and pushes every 10 ms, so the gain is not of this change alone.
-Before these changes, `game` at 150,000 operations a second on 1,000 connections did not catch up with cold followers. That case has not been repeated.
-
-## Where the time goes
-
-[The results](../docs/performance.md#reads-in-the-clients-zone) meet the target for bytes, and miss that a replica be no slower than a remote owner.
-
-The limit is the remote owner's own time: one round trip between zones and the owner's confirmation, 1.5 ms. A replica adds the client's local round trip, half of the probe interval,
-two wake-ups between its event loop and the index thread, a pull if the slot was written in the last 10 ms, and a second turn of the connection. At low load that measured 1 ms.
-So a design that asks the owner after the read arrives can approach the remote owner's latency, and not beat it. Beating it needs leases for followers, for which writes would wait.
-
-A profile of the compute nodes at 40,000 operations a second, before the changes above:
-
-| Thread | Share of CPU time | Of which in the kernel |
-|---|---|---|
-| Event loops | 72% | 63% |
-| Read indexes | 19% | 60% |
-| Loaders, with the reports of used keys | 3% | |
-
-The dispatch of replica reads had 0.7%. The cost is wake-ups and small messages, and not execution.
-
-At 150,000 operations a second the replica's median was 4.4 to 8.5 ms. Reads at the local owner and writes slowed too, and their p99 rose to 31 to 58 ms. The cluster then used 15 cores
-instead of 11, with 12 event loops, and shared the machine with the generator and the proxies. No profile of that state exists, so its cause is not established.
-
-## What to try next
-
-1. Profile the loaded case, with `--pin-threads`. Check whether the sweeps of used keys, which take slots' locks on loader threads, cause its tail.
-2. Let an event loop send the probe and receive its answer, as it does for confirmations. That removes two wake-ups from each round.
-3. Lengthen the probe interval on a saturated loop. The messages then cost less, where queueing dominates anyway.
-4. Break the memory of `game` down. It grew by 22% in all processes, against 10% for `population`. Second copies of the leaderboards, twice the client ports and unlisted fetched keys are the candidates.
+Before these changes, `game` at 150,000 operations a second on 1,000 connections did not catch up with cold followers. [The next entry](replica-read-latency.md#cold-followers) repeats that case.

@@ -28,6 +28,14 @@ There a node has only 167 requests, so a loop soon has nothing but replies that 
 loop busy until the next round. On one node, the wake-ups of the lease threads per operation at depth 16 fell from 0.016 to 0.006.
 Three later runs of the reference cluster did not confirm the prototype's gain: they needed 7.8, 9.8 and 9.8 µs at depth 16. That build had other changes too, and was not run without the rule.
 
+**Released replies count as queue too.** One saturated loop with 500 connections still sent 2,400 renewals a second instead of 500. A round gives reading and replying the same time, and a reply costs
+more, so the backlog was in the queue of replies and not in the sockets. Each of those now counts for 8 µs. In three alternating runs, the lease threads then needed 0.6, 0.5 and 0.4 µs per operation
+instead of 0.7, 1.6 and 1.3, and the node served 69, 71 and 88 thousand a second instead of 77, 69 and 72. The reference cluster needed 9.0, 9.7 and 8.5 µs at depth 16 instead of 10.1, 10.5 and 8.2,
+and the same as before at depth 1. Only the first of those differences exceeds the noise.
+
+**The capacity of one loop** seemed to have fallen since cluster version 5. Before that change, four alternating runs gave 67 to 74 thousand a second for that version, and 55 to 78 for version 6. In their
+profiles, user space had 24 and 28%. The loop now also sends the confirmations, for which version 5 used another third of a core. So a loop serves up to a tenth less, and a node needs less CPU time.
+
 ## Why the targets are out of reach
 
 Even without confirmations, the ratio at depth 1 is 1.5. The kernel has 61% of an event loop's profile at depth 1, nearly all of it in TCP, which the peer pays too.

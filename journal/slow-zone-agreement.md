@@ -43,6 +43,23 @@ The later build also confirms reads within their zone, which accounts for some o
 **The write p99 misses its target.** The other slots' p99 is twice the target in both builds, for a cause that was not isolated; threads were not pinned. The onset
 itself delays about 0.6% of all writes (a third of them, for 0.35 of 20 s), which leaves 0.4% for every other delay.
 
+## With pinned threads
+
+The same command with `--threads 4 --pin-threads`, on d2df736e and a quiet machine with at most 0.7% steal. Evacuation was not changed for these runs.
+
+| | 40 ms | 40 ms and 1% loss |
+|---|---|---|
+| Last slot served, s | 0.37, 0.34, 0.35 | 0.39, 0.45, 0.41 |
+| Recovery, s | 0.15, 0.15, 0.15 | 0.35, 0.45, 0.40 |
+| Failed requests | 0, 0, 0 | 0, 222, 165 |
+| Write p99, ms | 6.8, 5.8, 6.6 | 9.2, 7.6, 5.3 |
+| Write p99 in the other 19 seconds, ms | 3.0 to 7.6 | 3.1 to 6.2 |
+| Their p99.9, ms | 4.3 to 12.4 | 4.2 to 9.2 |
+
+So most of the earlier 18 ms was scheduling delay. **The target is still missed.** The onset delays 0.6 to 0.75% of the writes, so the p99 of the whole run is about the p99.7 of the rest, which lies between the last two rows.
+A p99 of 5 ms would need an onset of about 0.25 s or less. Two slow samples in place of three would save 50 ms, but one late answer can appear in two samples. Sampling twice as often would save about 60 ms, and double the renewals.
+Neither suffices alone, and neither was built.
+
 ## The slow steps that remain
 
 | Step | ms | Why it stays |

@@ -34,6 +34,10 @@ Writes get `ERR`, not `READONLY`: go-redis repeats a command after `READONLY`, w
 Comparing the standby's complete time with the time of the command would trust two regions' clocks, and a client that still writes would lose its writes silently. So the source is demoted first, and a request to each slot
 waits for its last commit. An exporter that has seen the demotion marks its next complete time as final. A promotion accepts only a mark that was written while it waited, since the source can be promoted again.
 
+**Found by following the manual with the wrong `--controllers`:** `tercet demote` accepted the standby, which ended the export. The promotion that followed then waited for nothing,
+so a planned failover could lose writes. Demoting a standby now needs `--abandon-source`.
+By reading, a supervised exporter with `--overwrite` from an earlier failback would also erase the current cluster at its next demotion. A demoted source therefore overwrites nothing.
+
 The way back is a full copy. Resuming from the promotion's positions would need them stored, and the new source's log retained, until the reverse export starts.
 
 **Wrong guess:** the command that applies effects can also read the markers. It may add data, so a source with full disks could not be demoted. Reading has its own subcommand.

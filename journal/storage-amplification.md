@@ -133,12 +133,32 @@ Peak runs are 1.47 to 1.53 times the live data, and a fetch takes at most 1.010 
 
 The fences alone would be a sample without reads, but a block's last key is nearly always a small one.
 
-**The cost.** 2 GB of new keys in one slot now stay in 31 sections. Scanning them took 2.7 to 3.3 s of CPU time (0.41 to 0.61 s on 8 threads) against 1.7 to 1.9 s (0.23 to 0.31 s), in three runs.
-A binary heap of the cursors took 2.2 to 3.4 s, and the linear search 2.8 to 3.6 s, so the present tournament tree gains no more than the noise. With `--checkpoint-min-tail-bytes`, which leaves few sections, one run took 2.9 s against 2.2 s before. If that repeats, restore the linear search.
+**The cost.** New keys now stay in up to 56 sections, and scanning 2 GB of them at first took 2.7 to 3.3 s of CPU time against 1.7 to 1.9 s. [The next section](#scans-over-many-files) removes most of that.
 Sections with updates are merged as before, so `game` and `population` gain little.
 
 **Overwrites miss the target of 3.** The WAL and the flush write 1 each. A sweep with 45% garbage reaches a slot when its tail is 0.9 times its data, which costs 1.1. That is 3.1 without any merge, and one merge adds 1.
-A memtable of 4 GiB avoids the merge, and gave 3.36, but a takeover would first have to index it.
+No policy within that space reaches 3 without removing the WAL's or the flush's copy. A memtable of 4 GiB avoids the merge, and gave 3.36, but a takeover would first have to index it.
+
+## Scans over many files
+
+**Reads.** A flush has a small section of each slot, so a scan of some slots reads a short piece of each file. Its readahead ran on to 128 KiB past that piece. And the pool kept the buffers of only 32 files,
+so with more it read the same pages again. The scanner now learns its request's last slot and stops there, starts with full-size reads if the slots are dense, and keeps 64 buffers.
+Eight scans of 64 slots each, over 48 files with 19.1 MB (`scans_of_a_few_slots_in_many_files_read_each_block_about_once`):
+
+| | Reads | MB |
+|---|---|---|
+| Before | 3,008 | 103.5 |
+| After | 384 | 20.1 |
+
+**CPU time.** The tournament tree had seemed to gain nothing on a busy machine. It removed and inserted each key's cursor, which is two passes, and a profile also showed 32 ns in one `memcmp`: the key had just been copied.
+A node now has a bit for a tie, so a key in one section takes one pass and no comparison. `engine_benchmark distinct --memtable-bytes N` on quiet cores, in ns for each key, as the range of four scans:
+
+| Sections | Linear search | Two passes | One pass |
+|---|---|---|---|
+| 8 | 157 to 174 | 151 to 176 | 139 to 157 |
+| 35 | 237 to 247 | 177 to 220 | 172 to 240 |
+
+So the tree stays, and 35 sections cost a quarter more than 8. With `game`, where most keys are in several sections, the three differed by less than the noise.
 
 ## Not built
 

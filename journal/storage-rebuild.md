@@ -75,16 +75,51 @@ A cluster that has grown gets its layout from balancing, which does not aim at t
 
 The run with 2 TB had the first three changes, on machines with two cores and a round trip of 3.5 ms. A dead node's 14 GB went to eight receivers at **17 MB/s in all**: 81 of 205 slots in 8 minutes.
 A zone had failed meanwhile. The two sources read 70 to 75 MB/s, mostly for compute nodes that were reloading, which have priority. Their CPUs were half idle. So snapshots got about their floor of 8 MB/s for each source.
-A higher floor for slots with two copies would be the next step. It takes reads from a takeover, and was not measured.
+A copy now gets [half of the disk](read-priorities.md#why-the-limit-was-far-below-an-unlimited-disk).
 
 ### Other checks
 
 With 32 slots of 47 MB under writes, a source read 1.35 times the data. A single slot of 1.5 GB was copied at about 290 MB/s. Nodes of 40fbccf1 and of this code rebuilt each other at cluster version 5.
 A second tester (model-run) killed, wiped and paused sources and receivers during copies, and found no wrong answer.
 
+## Where the write p99 goes
+
+A script killed one of three storage nodes, waited 6 s, and started it with an empty disk: 3.35 GB of `population` at 150,000 operations per second, on an idle machine with 32 cores. One run each, in ms:
+
+| Storage nodes | Copies' CPU time | Healthy | One node down, no copy | During the copy | Read p99 then | MB/s |
+|---|---|---|---|---|---|---|
+| Not pinned, one disk | Unlimited | 2.43 | 4.77 | 50 | 48 | 530 |
+| The same, receiver on tmpfs | Unlimited | 1.88 | 2.33 | 53 | 51 | 630 |
+| 2 cores each, tmpfs | Unlimited | 1.64 | 3.23 | 8.45 | 2.5 | 485 |
+| **2 cores each, tmpfs** | **40% of the cores** | 1.37 | 1.96 | **2.54** | 1.5 | About 210 |
+| **4 cores each, one disk** | **40% of the cores** | 1.59 | 8.51 | **5.60** | 2.7 | 360 |
+
+- I had blamed the receiver's writes on the shared disk. The second row refutes that. Reads, which need no disk, were as late as writes until the copies had cores of their own.
+- Twelve streams on two cores ran in bursts. Each step of a copy is now admitted once the CPU time of the thread's previous step has been paid for, so about one runs at a time there. A low thread priority was not tried again, since those threads take the appends' locks.
+- **The target is missed on a real disk, and is missed without any copy.** With one node down a commit needs the slower of two WAL writes instead of the median of three, so each flush or stall of either node shows. That alone gave 1.2 to 5.4 times the healthy p99.
+- The tolerance for copies bounds the mean, and the model then gives six times the p99 (`rebuild_keeps_write_p99_within_twice_normal`). A lower one is still untried.
+- 333 MB/s needs four cores on each source. The rows with and without the limit are from different builds of one day, and were not alternated.
+
+**A learner first asks for the log.** The source reads up to two flushes of its WAL to find that the start is gone. Those reads had the lowest priority but one, and 98 MB delayed the first snapshot by 22 to 50 s on slow disks. They now have the copy's share.
+
+## A nearly full disk
+
+A member with 740 MB of runs missed a rewrite of all keys, and restarted with `--max-disk-usage` at 1.25 times that size plus 200 or 350 MB. One run each, on a busy machine:
+
+| Build | Extra MB | Gap closed, s | Full until, s |
+|---|---|---|---|
+| 40fbccf1 | 200 | 29, and it reopened | Over 57 |
+| Before | 200 | Not in 72 | Over 72 |
+| Before | 350 | 24, and it reopened | Over 57 |
+| **Sparse files first, at the spare rate** (development build) | 350 | 28 | 29 |
+
+So staying full was no regression of the faster snapshots. A full disk started a sweep over all slots. Its input files span all slots, so it takes more space until its end, which kept the disk full, which started the next sweep.
+The planner now first empties the files in which snapshots have left dead sections, and compaction may then use up to twice `--background-io-rate`. The two changes were not measured apart.
+
+**Failed.** Snapshots waited while files were sparse, and their requests ended after one slot. With 200 MB the disk is full whatever compaction does, a sweep keeps the files sparse, and the copy stopped with 4,950 slots left.
+
 ## Open
 
-- Nothing measures CPU time, except through the latency of WAL writes. On tmpfs, with a load average of 100 on shared cores, clients timed out during a copy in two of two runs. The old code was not run there.
 - Nothing measures the network. On a link below 4 Gbit/s, a copy can fill it, as it could below 1.6 Gbit/s before.
-- A lagging member with little free space closes its gap as fast as before, but counts as full until compaction has freed the old contents: 22 to 68 s against 15 s, in a test by a second tester (model-run).
+- Snapshots are not paced by the compaction that frees what they replace, so a nearly full member can use half of its reserve and drop records for a while.
 - A snapshot from the only usable replica is not compared, and may later be confirmed against its own source (S2).

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures the change feed's lag, rate and CPU time, and the servers' latency and CPU time with and without it.
-# Usage: [RATE=300000] [REPEAT=3] [DURATION=10] [NODE_COUNT=6] benchmark.sh [WORKLOAD_FLAG...]
+# Usage: [RATE=300000] [REPEAT=3] [DURATION=10] [NODES_PER_ROLE=6] benchmark.sh [WORKLOAD_FLAG...]
 # Needs tercet, tercet-bench and the example measure_lag on PATH. Data is written to $TMPDIR, and
 # ports start at $PORT.
 set -euo pipefail
@@ -11,7 +11,7 @@ directory=$(mktemp -d)
 trap 'jobs -pr | xargs -r kill; wait; rm -r "$directory"' EXIT
 cd "$directory"
 
-tercet dev --port "$port" --compute-nodes "${NODE_COUNT:-6}" --storage-nodes "${NODE_COUNT:-6}" --threads 2 &>tercet.log &
+tercet dev --port "$port" --compute-nodes "${NODES_PER_ROLE:-6}" --storage-nodes "${NODES_PER_ROLE:-6}" --threads 2 &>tercet.log &
 cluster_pid=$!
 until [[ -f tercet-data/cluster.json ]]; do
   kill -0 $cluster_pid

@@ -1,6 +1,6 @@
-"""Measures a standby's lag under the game workload, with a delay between the exporter and the standby.
+"""Measures a standby's lag with a delay between the exporter and the standby, and the source's latency with and without it.
 
-Usage: standby_benchmark.py [--rate N] [--round-trip-ms N] [--duration SECONDS] [--port N]
+Usage: standby_benchmark.py [--rate N] [--round-trip-ms N] [--duration SECONDS] [--port N] [--source-nodes N] [WORKLOAD_FLAG...]
 Needs tercet and tercet-bench on PATH, and redis-py. Data is written to $TMPDIR.
 """
 
@@ -80,6 +80,8 @@ def start_cluster(
         directory,
         "--compute-nodes",
         count,
+        "--storage-nodes",
+        max(count, 3),
         "--threads",
         2,
     ]
@@ -114,21 +116,28 @@ def measure_lags_ms(
     return sorted(lags_ms)
 
 
+def read_latency(generator: Any) -> str:
+    """Waits for the report of `tercet-bench run`."""
+    cells = [cell.strip() for cell in generator.stdout.readlines()[-1].split("|")]
+    return f"rate {cells[2]} read {cells[3]} write {cells[4]} failed {cells[5]}"
+
+
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     for name, default in [
         ("rate", 100000),
         ("round-trip-ms", 80),
         ("duration", 20),
         ("port", 7000),
+        ("source-nodes", 6),
     ]:
         parser.add_argument(f"--{name}", type=int, default=default)
-    options = parser.parse_args()
+    options, workload = parser.parse_known_args()
     source_port, standby_port = options.port, options.port + 100
     proxy_address = f"127.0.0.1:{standby_port + PROXY_PORT_OFFSET}"
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        start_cluster(stack, directory / "source", source_port, 3)
+        start_cluster(stack, directory / "source", source_port, options.source_nodes)
         node = start_cluster(stack, directory / "standby", standby_port, 1)
         proxy = run_proxy(standby_port, options.round_trip_ms / 2000)
         threading.Thread(target=asyncio.run, args=(proxy,), daemon=True).start()
@@ -136,18 +145,18 @@ def main() -> None:
         time.sleep(1)
         stack.enter_context(run_process(*node["argv"], "--advertise", proxy_address))
 
-        workload = [
-            "--addresses",
-            f"127.0.0.1:{source_port}",
-            "--seed",
-            "1",
-            "--players",
-            "100000",
-        ]
-        workload += ["--leaderboard-members", "100000"]
+        workload += ["--addresses", f"127.0.0.1:{source_port}", "--seed", "1"]
         subprocess.run(
             ["tercet-bench", "preload", *workload], check=True, capture_output=True
         )
+        load = ["tercet-bench", "run", *workload, "--skip-preload", "--threads", "6"]
+        load += ["--rate", str(options.rate), "--warmup", f"{WARMUP_SECONDS}s"]
+        load += ["--duration", f"{options.duration}s"]
+        # The first run ends the compaction of the preload.
+        for _ in range(2):
+            with run_process(*load, output=subprocess.PIPE) as generator:
+                latency_alone = read_latency(generator)
+
         flags = [
             "--controllers",
             f"127.0.0.1:{source_port + 20}",
@@ -161,23 +170,17 @@ def main() -> None:
             next(i for i, line in enumerate(exporter.stdout) if "Following" in line) + 1
         )
 
-        workload += [
-            "--skip-preload",
-            "--no-busy-poll",
-            "--threads",
-            "2",
-            "--rate",
-            options.rate,
-        ]
-        with run_process("tercet-bench", "run", *workload, "--duration", "1h"):
+        with run_process(*load, output=subprocess.PIPE) as generator:
             time.sleep(WARMUP_SECONDS)
             lags_ms = measure_lags_ms(source_port, standby_port, options.duration)
+            latency_followed = read_latency(generator)
         exporter.terminate()
         lines = [line.split() for line in exporter.stdout if "Following" in line][
             WARMUP_SECONDS:
         ]
     record_rate = (int(lines[-1][1]) - int(lines[0][1])) / (len(lines) - 1)
     median, p99 = (lags_ms[int(len(lags_ms) * quantile)] for quantile in (0.5, 0.99))
+    print(f"alone: {latency_alone}\nfollowed: {latency_followed}")
     print(
         f"copy {copy_seconds} s; {record_rate:.0f} records/s; lag in ms: median {median:.0f}, "
         f"p99 {p99:.0f}, maximum {lags_ms[-1]:.0f}; "

@@ -1,4 +1,4 @@
-# The image that deploy/Dockerfile builds, such as registry.example.com/tercet:0.1.0. Required.
+# The image that deploy/Dockerfile builds, such as registry.example.com/tercet:0.6.0. Required.
 image: ""
 imagePullSecrets: []
 
@@ -33,7 +33,8 @@ compute:
   autoscaler:
     enabled: false
     maxCountPerZone: 10
-    # Of the CPU request. Two zones must be able to carry the load of three.
+    # Of the CPU request. Two zones must be able to carry the load of three. Keep the product above one
+    # core, since a loaded node polls on one.
     cpuPercent: 45
 
 # Kubernetes does not let a release change volumeSize or storageClass. The class must have

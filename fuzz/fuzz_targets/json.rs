@@ -1,7 +1,7 @@
 //! A document, a path and a delta, on three lines. Each match is found again by its location.
 #![no_main]
 
-use tercet_data::json::{Budget, Delta, Document, PackedValue, Path, Value};
+use tercet_data::json::{Budget, Delta, DeltaTarget, Document, PackedValue, Path, Value};
 
 fn check_path(root: Value, text: &[u8]) {
     let Ok(path) = Path::parse(text) else { return };
@@ -23,6 +23,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
 
     let mut document = Document::from_packed(packed.as_bytes());
     check_path(document.as_value(), path);
+    match DeltaTarget::decode(delta) {
+        Some(DeltaTarget::Scalar(location)) => _ = location.has_index(),
+        target => assert!(target.is_some() || Delta::decode(delta).is_none()),
+    }
     if let Some(undo) = Delta::decode(delta).and_then(|delta| document.apply_delta(&delta)) {
         assert!(Value::decode(PackedValue::from(document.as_value()).as_bytes()).is_some());
         document.apply_undo(&undo);

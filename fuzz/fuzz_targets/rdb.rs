@@ -23,7 +23,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let [mut table, mut replica] = std::array::from_fn(|_| SlotTable::new(KeyHasher::new(1)));
         value.store(&mut table.begin(1, &mut effects), b"key").unwrap();
         replica.apply_effects(&effects).unwrap();
-        decode_payload(&value.encode_payload()).unwrap();
+        decode_payload(&value.encode_payload(tercet_rdb::Dialect::Redis)).unwrap();
         Ok(())
     });
     let parts_result = read_keys(input, |reader| {

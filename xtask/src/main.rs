@@ -108,7 +108,7 @@ fn main() -> anyhow::Result<()> {
         Task::DiskFaults => {
             cmd!(shell, "cargo test --locked --workspace --test fault_scenarios -- --ignored")
                 .run()?;
-            cmd!(shell, "cargo test --locked -p tercet-bench --lib -- --ignored").run()?;
+            cmd!(shell, "cargo test --locked --workspace --lib -- --ignored testbed::").run()?;
         }
         Task::Bench { arguments } => run_benchmarks(shell, &arguments)?,
         Task::CpuLimits => {
@@ -126,15 +126,21 @@ fn main() -> anyhow::Result<()> {
 
 fn prepare_tests(shell: &Shell) -> anyhow::Result<()> {
     tools::install_test_tools(shell)?;
-    // Cargo builds a binary only for its own package's tests, and other packages run it too.
-    Ok(cmd!(shell, "cargo build --locked -p tercet").run()?)
+    build_server(shell)
+}
+
+/// Cargo builds a binary only for its own package's tests, and other packages run it too. Naming
+/// any test target selects the features of `cargo test --workspace`, so the two share one build.
+fn build_server(shell: &Shell) -> anyhow::Result<()> {
+    Ok(cmd!(shell, "cargo build --locked --workspace --bin tercet --test additions").run()?)
 }
 
 fn test_chart(shell: &Shell) -> anyhow::Result<()> {
     tools::require_program(shell, "ip", "install iproute2")?;
     tools::install_kubernetes(shell)?;
     cmd!(shell, "shellcheck deploy/helm/files/rollout.sh").run()?;
-    cmd!(shell, "cargo build --locked -p tercet --target-dir target").run()?;
+    let _variable_guard = shell.push_env("CARGO_TARGET_DIR", "target");
+    build_server(shell)?;
     tools::prepend_to_path(shell, shell.current_dir().join("target/debug"))?;
     // The PID namespace ends every process with the test, and the network namespace has no route out.
     let namespaces = "--map-root-user --net --mount --pid --mount-proc --kill-child".split(' ');
@@ -148,17 +154,9 @@ fn run_benchmarks(shell: &Shell, arguments: &[String]) -> anyhow::Result<()> {
     if !arguments.is_empty() {
         return Ok(build_command().args(arguments).run()?);
     }
-    for suite in [
-        "recovery",
-        "cold",
-        "takeover",
-        "recovery",
-        "cold",
-        "latency",
-        "throughput",
-        "memory",
-        "commands",
-    ] {
+    let suites = "recovery population launch rebuild cold takeover latency overload throughput \
+                  leaderboard memory commands";
+    for suite in suites.split(' ') {
         build_command().arg(suite).run()?;
     }
     Ok(())

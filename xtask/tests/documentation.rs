@@ -10,10 +10,11 @@ fn get_root() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()
 }
 
-/// Omits `src`, whose Markdown files are parts of generated pages.
+/// Omits the Markdown files in `src`, which are parts of generated pages.
 fn list_files(directory: &str, extension: &str) -> Vec<PathBuf> {
-    let is_included = |entry: &DirEntry| {
-        !matches!(entry.file_name().to_str(), Some(".git" | "target" | "node_modules" | "src"))
+    let is_included = |entry: &DirEntry| match entry.file_name().to_str() {
+        Some(".git" | "target" | "node_modules") => false,
+        name => name != Some("src") || extension == "rs",
     };
     let entries = WalkDir::new(get_root().join(directory)).into_iter().filter_entry(is_included);
     let paths = entries.map(|entry| entry.unwrap().into_path());

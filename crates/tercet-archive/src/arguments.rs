@@ -1,7 +1,5 @@
 //! The flags that select a backup.
 
-use std::time::UNIX_EPOCH;
-
 use anyhow::{Context, Result, ensure};
 use tercet_cluster::ClusterId;
 
@@ -51,14 +49,36 @@ impl FallbackArgs {
     }
 }
 
-/// Returns Unix milliseconds.
+/// Converts an RFC 3339 time to Unix milliseconds.
 pub fn parse_time(text: &str) -> Result<u64> {
-    let time = humantime::parse_rfc3339(text).ok();
-    let time = time.context("expected a UTC time, such as 2027-01-08T12:30:00.250Z")?;
-    Ok(time.duration_since(UNIX_EPOCH)?.as_millis().try_into()?)
+    let time = chrono::DateTime::parse_from_rfc3339(text).ok().context(
+        "expected a time with Z or an offset, such as 2027-01-08T12:30:00.250Z or \
+         2027-01-08T13:30:00+01:00",
+    )?;
+    time.timestamp_millis().try_into().ok().context("expected a time after 1970")
 }
 
 fn parse_cluster_id(text: &str) -> Result<ClusterId> {
     let id = u64::from_str_radix(text, 16);
     id.map(ClusterId).context("expected 16 hexadecimal digits, as `tercet list-backups` shows them")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_needs_an_explicit_offset() {
+        for text in [
+            "2027-01-08T12:30:00.250Z",
+            "2027-01-08T12:30:00.2509+00:00",
+            "2027-01-08T13:30:00.25+01:00",
+            "2027-01-08 04:30:00.250-08:00",
+        ] {
+            assert_eq!(parse_time(text).unwrap(), 1_799_411_400_250, "{text}");
+        }
+        for text in ["2027-01-08T12:30:00", "2027-01-08", "1969-12-31T00:00:00Z", ""] {
+            assert!(parse_time(text).is_err(), "{text}");
+        }
+    }
 }

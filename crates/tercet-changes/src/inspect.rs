@@ -23,15 +23,15 @@ pub struct InspectArgs {
     #[command(flatten)]
     filter: KeyFilter,
 
-    /// Print the keys as of this UTC time, such as 2027-01-08T12:30:00.250Z [default: the latest]
+    /// Print the keys as of this time, such as 2027-01-08T12:30:00.250Z [default: the latest]
     #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with_all = ["since", "until"])]
     time: Option<u64>,
 
-    /// Print the keys as of this UTC time, and then each later change
+    /// Print the keys as of this time, and then each later change
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     since: Option<u64>,
 
-    /// End the changes at this UTC time [default: the latest]
+    /// End the changes at this time [default: the latest]
     #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "since")]
     until: Option<u64>,
 

@@ -45,6 +45,22 @@ impl Topology {
         successors.into_iter()
     }
 
+    /// In ascending order, the slots whose successor or interim successor `node` is while all nodes work.
+    pub fn list_regular_ranges(&self, node: NodeId) -> Vec<SlotRange> {
+        let is_regular =
+            |group| self.iter_candidates(group).nth(1).is_some_and(|(id, _)| id == node);
+        let groups = self.list_group_ranges().into_iter().filter(|&(.., group)| is_regular(group));
+        let mut ranges = Vec::from_iter(groups.map(|(range, ..)| range));
+        ranges.extend(self.list_interim_ranges(node));
+        ranges.sort_unstable_by_key(|range| range.first);
+        ranges.dedup_by(|next, range| {
+            let overlaps = next.first <= range.last;
+            range.last = if overlaps { range.last.max(next.last) } else { range.last };
+            overlaps
+        });
+        ranges
+    }
+
     /// The ranges of the slot map, split where two groups meet.
     pub(crate) fn list_group_ranges(&self) -> Vec<(SlotRange, &Placement, Group)> {
         let mut first_group_sizes = BTreeMap::<NodeId, usize>::new();

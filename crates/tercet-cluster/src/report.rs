@@ -142,6 +142,10 @@ pub struct ComputeReport {
     pub are_replica_reads_slow: bool,
     /// The highest epoch of the served slots when `slots` was collected, which omits later claims.
     pub last_epoch: Option<Epoch>,
+    /// The hot keys that a takeover by this node would need, and that do not fit in its memory.
+    pub excess_hot_key_count: u64,
+    /// How long the requests of idle connections have lately waited in their sockets.
+    pub mean_queue_delay: Duration,
 }
 
 impl ComputeReport {

@@ -55,6 +55,15 @@ impl StandbyRole {
     pub fn refuses_writes(self) -> bool {
         self.state != StandbyState::Promoted
     }
+
+    pub fn describe_write_refusal(self) -> Option<String> {
+        let state = match self.state {
+            StandbyState::Demoting | StandbyState::Demoted => "demoted".to_owned(),
+            StandbyState::Following(source) => format!("a standby of cluster {source}"),
+            StandbyState::Promoted => return None,
+        };
+        Some(format!("It is {state}, and refuses writes until `tercet promote`."))
+    }
 }
 
 impl Display for StandbyRole {

@@ -68,6 +68,12 @@ pub struct ClusterStatus {
     /// The controllers have `--read-replicas`.
     #[serde(default)]
     pub has_read_replicas: bool,
+    /// Hot keys that do not fit in the memory of their successors.
+    #[serde(default)]
+    pub excess_hot_key_count: u64,
+    /// A sentence that says why a standby or a demoted cluster refuses clients' writes.
+    #[serde(default)]
+    pub write_refusal: Option<String>,
 }
 
 impl ClusterStatus {

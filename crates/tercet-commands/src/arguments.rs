@@ -157,11 +157,8 @@ pub(crate) fn parse_double(argument: &[u8]) -> CommandResult<f64> {
     }
 }
 
-/// Parses a double as C's `strtod` does: leading whitespace, overflow and no text are allowed.
+/// Parses a double as C's `strtod` does: leading whitespace and overflow are allowed.
 pub(crate) fn parse_lenient_double(argument: &[u8]) -> Option<f64> {
-    if argument.is_empty() {
-        return Some(0.0);
-    }
     let argument = argument.trim_ascii_start();
     let value = str::from_utf8(argument).ok()?.parse().or_else(|_| parse_double(argument));
     value.ok().filter(|value| !value.is_nan())

@@ -15,6 +15,9 @@ use crate::{
 /// The first cluster version whose storage nodes know the effects of JSON documents.
 pub const JSON_CLUSTER_VERSION: ClusterVersion = ClusterVersion(6);
 
+/// The first whose nodes know the stream deltas of `XADD IDMP`.
+pub const DEDUPLICATION_CLUSTER_VERSION: ClusterVersion = ClusterVersion(6);
+
 /// Fails if `feature` is too new for a rollback of the cluster's upgrade.
 #[inline]
 pub fn check_cluster_version(
@@ -67,7 +70,6 @@ pub struct Context<'a, 't> {
     pub internal_error: Option<CommandError>,
     /// The memory that the command may take beyond [`CommandSpec::estimate_working_bytes`].
     pub spare_bytes: usize,
-    pub(crate) needs_memory: bool,
     pub(crate) block_request: Option<Box<BlockRequest>>,
 }
 
@@ -123,7 +125,6 @@ impl<'a, 't> Context<'a, 't> {
             missed_keys: Vec::new(),
             internal_error: None,
             spare_bytes: usize::MAX,
-            needs_memory: false,
             block_request: None,
         }
     }
@@ -141,6 +142,11 @@ impl<'a, 't> Context<'a, 't> {
     /// The time for what is not a deadline, such as a delivery to a stream's consumer.
     pub(crate) fn get_activity_time_ms(&self) -> u64 {
         self.wall_clock_ms.unwrap_or(self.transaction.now_ms())
+    }
+
+    /// Whether an import has stopped the clock. Its commands repeat what their source has decided.
+    pub(crate) fn is_import(&self) -> bool {
+        self.wall_clock_ms.is_some()
     }
 
     /// Records the event of a change that has just been made.
@@ -208,7 +214,6 @@ impl CommandSpec {
         }
         match context.block_request.take() {
             Some(request) => Outcome::WouldBlock(request),
-            None if std::mem::take(&mut context.needs_memory) => Outcome::NeedsMemory,
             None => finish_reply(result, &mut context.reply, reply_offset),
         }
     }
@@ -270,9 +275,12 @@ fn finish_reply(result: CommandResult, reply: &mut ReplyWriter, reply_offset: us
     let length = reply.get_offset() - reply_offset + reply.get_discarded_length();
     reply.buffer.truncate(reply_offset);
     let Err(error) = result else { return Outcome::ReplyTooLarge { length } };
-    if matches!(error, CommandError::NotResident) {
-        return Outcome::NotResident;
+    match error {
+        CommandError::NotResident => Outcome::NotResident,
+        CommandError::NeedsMemory => Outcome::NeedsMemory,
+        error => {
+            error.write_to(reply);
+            Outcome::Failed
+        }
     }
-    error.write_to(reply);
-    Outcome::Failed
 }

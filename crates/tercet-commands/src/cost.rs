@@ -11,7 +11,7 @@ use crate::handlers::json::cost::JsonExtent;
 use crate::handlers::sorted_set::range::{RangeKind, count_range_members};
 use crate::handlers::standby;
 use crate::key_parts::KeyPart;
-use crate::{AclCategories, CommandFlags, CommandSpec, KeyFlags};
+use crate::{AclCategories, CommandFlags, CommandSpec, KeyFlags, UNRESERVED_BYTES};
 
 /// The unit of cost is about the time to copy a byte into new memory, so this is about 1 ms. A cost
 /// also bounds the length of a write's reply.
@@ -26,6 +26,8 @@ const PAYLOAD_BYTE_COST: usize = 16;
 const MAX_UNMEASURED_COUNT: usize = 1024;
 /// For executing one blocked command and waking its connection.
 const WAITER_COST: usize = 1024;
+/// An intersection of longer members is charged in full.
+const MAX_CANDIDATE_BYTES: usize = 192;
 const ALL: usize = usize::MAX;
 
 /// The stored data that a command visits.
@@ -84,7 +86,7 @@ impl Extent {
             | "hincrbyfloat" | "llen" | "lindex" | "lpush" | "lpushx" | "rpush" | "rpushx" | "scard"
             | "sismember" | "smismember" | "sadd" | "srem" | "smove" | "zcard" | "zcount"
             | "zlexcount" | "zscore" | "zmscore" | "zrank" | "zrevrank" | "zadd" | "zincrby" | "zrem"
-            | "geoadd" | "geodist" | "geohash" | "geopos" | "xlen" | "xack" => Self::Nothing,
+            | "geoadd" | "geodist" | "geohash" | "geopos" | "xlen" | "xack" | "xidmprecord" => Self::Nothing,
             "set" => Self::SetOptions,
             "hexpire" | "hexpireat" | "hpexpire" | "hpexpireat" | "hpersist" | "hgetdel"
             | "lset" | "lmove" | "blmove" | "rpoplpush" | "brpoplpush" | "blpop" | "brpop"
@@ -337,21 +339,19 @@ impl<'a> Estimate<'a> {
     }
 
     fn charge_intersection(&self) -> usize {
-        let Some(mut sizes) = self.measure_sources().collect::<Option<Vec<_>>>() else { return 0 };
-        sizes.sort_by_key(|size| size.element_count);
-        let Some(&smallest) = sizes.first() else { return 0 };
+        let Some(sizes) = self.measure_sources().collect::<Option<Vec<_>>>() else { return 0 };
+        let Some(&smallest) = sizes.iter().min_by_key(|size| size.element_count) else { return 0 };
         let cost = self.charge_elements(smallest, ALL).saturating_mul(sizes.len());
-        match self.arguments {
-            [.., option, limit]
-                if cost > MAX_INLINE_COST
-                    && self.spec.name.ends_with("card")
-                    && is_keyword(option, "limit")
-                    && let Some(limit @ 1..) = parse_integer(limit)
-                    && reaches_limit_early(&sizes, limit as usize) =>
-            {
-                0
-            }
-            _ => cost,
+        let has_limit = matches!(self.arguments, [_, _, _, .., option, limit]
+            if is_keyword(option, "limit") && parse_integer(limit) > Some(0));
+        // See `get_max_candidate_count`.
+        if has_limit
+            && self.spec.name.ends_with("card")
+            && smallest.element_bytes <= MAX_CANDIDATE_BYTES
+        {
+            cost.min(MAX_INLINE_COST / 8)
+        } else {
+            cost
         }
     }
 
@@ -439,20 +439,12 @@ fn count_trimmed_entries(size: KeySize, arguments: &[&[u8]]) -> usize {
     (2..arguments.len()).map(count_entries).find(|&count| count > 0).unwrap_or(0)
 }
 
-/// Whether `limit` of the first members of the first of `sizes` are in all the others.
-fn reaches_limit_early(sizes: &[KeySize], limit: usize) -> bool {
-    let candidates: &mut dyn Iterator<Item = &[u8]> = match sizes[0].value {
-        ValueView::Set(set) => &mut set.iter(),
-        ValueView::SortedSet(set) => &mut set.iter().map(|(member, _)| member),
-        _ => return true,
-    };
-    let is_in_all = |member: &&[u8]| {
-        sizes[1..].iter().all(|size| match size.value {
-            ValueView::Set(set) => set.contains(member),
-            ValueView::SortedSet(set) => set.get_score(member).is_some(),
-            _ => true,
-        })
-    };
-    let max_count = MAX_INLINE_COST / (sizes[0].element_bytes + READ_ELEMENT_COST) / sizes.len();
-    limit <= max_count && candidates.take(max_count).filter(is_in_all).nth(limit - 1).is_some()
+/// How many members SINTERCARD or ZINTERCARD may look up in `key_count` keys. Whether it reaches its
+/// `limit` early is known only by trying. If it does not, it asks for more `spare_bytes`, and so is
+/// repeated outside the event loop.
+pub(crate) fn get_max_candidate_count(spare_bytes: usize, key_count: usize, limit: usize) -> usize {
+    if spare_bytes > UNRESERVED_BYTES || limit == ALL {
+        return ALL;
+    }
+    MAX_INLINE_COST / (READ_ELEMENT_COST + MAX_CANDIDATE_BYTES) / key_count
 }

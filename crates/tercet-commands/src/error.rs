@@ -30,6 +30,9 @@ pub enum CommandError {
     UnknownOutcome(Cow<'static, str>),
     #[error("OOM command not allowed when used memory > 'maxmemory'.")]
     OutOfMemory,
+    /// The command has changed nothing, and needs more than [`crate::Context::spare_bytes`].
+    #[error("{}", Self::OutOfMemory)]
+    NeedsMemory,
     #[error("DISKFULL Storage for slot {slot} is full; only reads and deletes work")]
     DiskFull { slot: u16 },
     #[error("ERR syntax error")]

@@ -75,7 +75,11 @@ impl KeyPart {
                 parse_integer(count)?.try_into().ok()?
             }
             (Self::Groups, _) => stream.get_groups().len(),
-            (Self::StreamSummary, [_, _, _]) => return Some(charge_elements(2)),
+            (Self::StreamSummary, [_, _, _]) => {
+                let message_bytes =
+                    stream.get_deduplication().map_or(0, |state| state.get_heap_bytes());
+                return Some(charge_elements(2) + message_bytes);
+            }
             _ => return None,
         };
         Some(description_count.saturating_mul(DESCRIPTION_COST))

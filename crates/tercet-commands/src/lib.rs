@@ -34,7 +34,8 @@ mod table;
 mod working_memory;
 
 pub use context::{
-    BlockRequest, Context, JSON_CLUSTER_VERSION, KeyFrequencies, Outcome, check_cluster_version,
+    BlockRequest, Context, DEDUPLICATION_CLUSTER_VERSION, JSON_CLUSTER_VERSION, KeyFrequencies,
+    Outcome, check_cluster_version,
 };
 pub use cost::MAX_INLINE_COST;
 pub use documentation::render_documentation;
@@ -52,3 +53,4 @@ pub use residency::Requirement;
 pub use spec::{CommandSpec, DataHandler, Handler, StatelessHandler};
 pub use table::ServerCommand;
 pub use tercet_rdb::Dialect;
+pub use working_memory::UNRESERVED_BYTES;

@@ -6,8 +6,13 @@ use std::collections::HashSet;
 use tercet_data::{KeySize, MAX_STRING_BYTES, SlotTable};
 
 use crate::cost::Extent;
+use crate::handlers::json;
 use crate::handlers::sort::count_sort_candidates;
-use crate::{CommandError, CommandSpec, Context, KeyFlags};
+use crate::{CommandSpec, KeyFlags};
+
+/// A command may take this much without a reservation. With more [`crate::Context::spare_bytes`], it does
+/// not execute on an event loop.
+pub const UNRESERVED_BYTES: usize = 2 << 20;
 
 /// A stored result exists as a list of elements, as the value, as effects in a growing buffer, and as
 /// the record.
@@ -17,7 +22,7 @@ const RETURNED_COPY_COUNT: usize = 2;
 const ELEMENT_OVERHEAD_BYTES: usize = 40;
 
 impl CommandSpec {
-    /// Excludes what the command takes from [`Context::spare_bytes`]. The result is small unless
+    /// Excludes what the command takes from [`crate::Context::spare_bytes`]. The result is small unless
     /// [`Self::estimate_cost`] is large.
     pub fn estimate_working_bytes(
         &self,
@@ -53,6 +58,12 @@ impl CommandSpec {
             // LCS refuses a larger table.
             (Extent::Product, _) => estimate_cost().min(MAX_STRING_BYTES),
             (Extent::Payload, _) => arguments[3].len() * STORED_COPY_COUNT,
+            (Extent::Json(_), _) => {
+                let sizes =
+                    self.get_keys(arguments).filter_map(|key| table.measure_key(key, now_ms));
+                let largest_bytes = sizes.map(|size| size.memory_bytes).max();
+                json::cost::estimate_working_bytes(largest_bytes.unwrap_or(0), arguments)
+            }
             (_, "zrangestore" | "spop" | "srandmember" | "zrandmember" | "hrandfield") => {
                 let total_bytes = sizes.flatten().map(charge_key).sum::<usize>();
                 total_bytes.min(estimate_cost().saturating_mul(copy_count))
@@ -70,12 +81,4 @@ impl CommandSpec {
 fn builds_result(name: &str) -> bool {
     name == "dump"
         || ["sunion", "zunion", "georadius", "geosearch"].iter().any(|stem| name.starts_with(stem))
-}
-
-impl Context<'_, '_> {
-    /// Ends a command that has changed nothing, and needs more than [`Self::spare_bytes`].
-    pub(crate) fn request_memory(&mut self) -> CommandError {
-        self.needs_memory = true;
-        CommandError::OutOfMemory
-    }
 }

@@ -23,17 +23,24 @@ redis = importlib.import_module("redis")
 assert redis.__version__.startswith("6."), redis.__version__
 
 
+def stop_process(pid: int) -> None:
+    """Returns once every thread has stopped. Until then, an event loop can still reply."""
+    os.kill(pid, signal.SIGSTOP)
+    while any(
+        "State:\tT" not in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status")
+    ):
+        time.sleep(0.001)
+
+
 async def has_pipeline_fault(pid: int, port: int) -> bool:
     async with redis.asyncio.RedisCluster(host="127.0.0.1", port=port) as client:
         await client.pipeline().hset("b", "gold", 0).get("a").execute()
         # The crash follows the healthy node's replies.
-        os.kill(pid, signal.SIGSTOP)
+        stop_process(pid)
         asyncio.get_running_loop().call_later(3, os.kill, pid, signal.SIGKILL)
         pipeline = client.pipeline().hset("b", "gold", 10).hincrby("b", "gold", 5).get("a")
-        with contextlib.suppress(redis.RedisError, redis.exceptions.RedisClusterException):
-            await pipeline.execute()
-            return int(await client.hget("b", "gold")) == 10
-        return False
+        await pipeline.execute()
+        return int(await client.hget("b", "gold")) == 10
 
 
 def has_transaction_fault(pid: int, port: int) -> bool:

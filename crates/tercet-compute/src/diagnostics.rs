@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use parking_lot::{Mutex, RwLock};
 use tercet_commands::{CommandFlags, CommandResult, CommandSpec, Handler, ServerCommand};
@@ -285,13 +285,24 @@ pub(crate) struct ProcessUsage {
     pub peak_resident_bytes: u64,
 }
 
+/// jemalloc takes about 0.25 ms to sum its arenas, so frequent calls share a result.
+fn read_allocated_bytes() -> usize {
+    use tikv_jemalloc_ctl::{epoch, stats};
+    const MAX_AGE: Duration = Duration::from_millis(10);
+    static SUM_TIME: Mutex<Option<Instant>> = Mutex::new(None);
+    let mut sum_time = SUM_TIME.lock();
+    if sum_time.is_none_or(|time| time.elapsed() >= MAX_AGE) {
+        _ = epoch::advance();
+        *sum_time = Some(Instant::now());
+    }
+    stats::allocated::read().unwrap_or(0)
+}
+
 impl ProcessUsage {
     pub fn read() -> Self {
-        use tikv_jemalloc_ctl::{epoch, stats};
         let resident_bytes = read_resident_bytes();
         Self {
-            allocated_bytes: (epoch::advance().and_then(|_| stats::allocated::read()).unwrap_or(0)
-                + tercet_data::get_slab_bytes()) as u64,
+            allocated_bytes: (read_allocated_bytes() + tercet_data::get_slab_bytes()) as u64,
             resident_bytes,
             peak_resident_bytes: resident_bytes.max((read_resource_usage().ru_maxrss as u64) << 10),
         }

@@ -10,10 +10,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tercet_cluster::ReadReplica;
-use tercet_log::NodeId;
+use tercet_log::{NodeId, Time};
 
 /// A node has one primary in each other zone, unless its own zone has fewer nodes.
 const MAX_PORT_COUNT: usize = 16;
+/// A client with an old map may scan a port for its former primary, and would miss that one's keys.
+pub(crate) const PORT_REUSE_DELAY: Duration = Duration::from_mins(30);
 
 #[derive(Default)]
 struct Port {
@@ -26,8 +28,9 @@ struct Port {
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum PortState {
+    /// Since this time.
+    Unused(Time),
     #[default]
-    Unused,
     Loading,
     /// It stays so when the primary gets further slots, since the others are still worth reading here.
     Warm,
@@ -79,6 +82,7 @@ impl FollowerPorts {
     /// the number of a new one, if it can. `listed_replicas` are this node's in the topology.
     pub fn assign_ports(
         &self,
+        now: Time,
         mut primaries: BTreeSet<NodeId>,
         listed_replicas: &[ReadReplica],
         mut open_port: impl FnMut() -> Option<u16>,
@@ -87,17 +91,16 @@ impl FollowerPorts {
             let (replica, mut state) = (port.get_replica(), port.state.lock());
             port.is_listed.store(listed_replicas.contains(&replica), Relaxed);
             match (primaries.remove(&replica.primary), *state) {
-                (false, _) => *state = PortState::Unused,
-                (true, PortState::Unused) => *state = PortState::Loading,
-                (true, _) => {}
+                (true, PortState::Unused(_)) => *state = PortState::Loading,
+                (true, _) | (false, PortState::Unused(_)) => {}
+                (false, _) => *state = PortState::Unused(now),
             }
         }
         primaries.retain(|primary| {
-            // Clients with an old map may still use a port for its former primary.
             let new_port = self.ports.get(self.iter_open_ports().count());
             let port = new_port.and_then(|port| Some((port, open_port()?))).or_else(|| {
                 let port = self.iter_open_ports().find(|port| {
-                    *port.state.lock() == PortState::Unused && !port.is_listed.load(Relaxed)
+                    matches!(*port.state.lock(), PortState::Unused(time) if now >= time + PORT_REUSE_DELAY) && !port.is_listed.load(Relaxed)
                 })?;
                 Some((port, port.number.load(Relaxed)))
             });
@@ -155,29 +158,31 @@ mod tests {
     use super::*;
 
     fn assign_ports(
-        ports: &FollowerPorts,
+        (ports, now): (&FollowerPorts, Time),
         primaries: &[u32],
         listed_replicas: &[ReadReplica],
         new_numbers: &[u16],
     ) -> Vec<u32> {
         let (primaries, mut numbers) = (primaries.iter().copied().map(NodeId), new_numbers.iter());
         let open_port = || numbers.next().copied();
-        let remaining = ports.assign_ports(primaries.collect(), listed_replicas, open_port);
+        let remaining = ports.assign_ports(now, primaries.collect(), listed_replicas, open_port);
         remaining.into_iter().map(|node| node.0).collect()
     }
 
     #[test]
-    fn port_is_reported_once_warm_and_reused_only_when_unlisted() {
+    fn port_is_reported_once_warm_and_reused_only_when_unlisted_and_no_scan_can_use_it() {
         let ports = FollowerPorts::new(NodeId(1));
-        assert!(assign_ports(&ports, &[2, 3], &[], &[100, 101]).is_empty());
+        let (start, later) = ((&ports, Time(0)), (&ports, Time(0) + PORT_REUSE_DELAY));
+        assert!(assign_ports(start, &[2, 3], &[], &[100, 101]).is_empty());
         ports.update_warmth(|primary| primary == NodeId(3));
         let replica = ReadReplica { primary: NodeId(3), port: 101 };
         assert_eq!(ports.list_warm_replicas(), [replica]);
 
-        assert_eq!(assign_ports(&ports, &[2, 4], &[replica], &[]), [4]);
+        assert_eq!(assign_ports(start, &[2, 4], &[], &[]), [4]);
+        assert_eq!(assign_ports(later, &[2, 4], &[replica], &[]), [4]);
         assert!(ports.is_listed(101) && ports.list_warm_replicas().is_empty());
         assert_eq!(ports.find_primary(101), Some(NodeId(3)));
-        assert!(assign_ports(&ports, &[2, 4], &[], &[]).is_empty());
+        assert!(assign_ports(later, &[2, 4], &[], &[]).is_empty());
         assert_eq!(ports.find_primary(101), Some(NodeId(4)));
         assert!(!ports.is_listed(101) && ports.list_warm_replicas().is_empty());
     }

@@ -1,11 +1,11 @@
 //! Cached results of DBSIZE, by slot.
 
 use std::sync::Arc;
-use std::task::{Poll, Waker};
 
-use tercet_log::Lsn;
+use parking_lot::RwLock;
+use tercet_log::{Lsn, SLOT_COUNT};
 
-use crate::replication::{ClockReading, SlotLog};
+use crate::replication::{ClockReading, SlotLog, SlotStatus};
 
 /// The number of keys that a slot has from `lsn` until its next record or deadline.
 #[derive(Clone)]
@@ -17,17 +17,21 @@ pub(crate) struct SlotCount {
 }
 
 impl SlotCount {
-    /// Needs no lock. A read under the lock would see the same committed state and lease (I1, I6).
-    pub fn is_valid(&self, arrival: ClockReading) -> bool {
+    /// Needs no lock. A read under the lock would see the same committed state (I1).
+    pub fn is_current(&self, arrival: ClockReading) -> bool {
         self.log.last_lsn() == self.lsn
             && self.log.commit_lsn() == self.lsn
-            && self.log.resolve_wall_clock_ms(arrival) < self.next_expiry_ms
-            && self.log.poll_confirmation(arrival.monotonic, arrival.monotonic, Waker::noop())
-                == Poll::Ready(Ok(()))
-            && self.log.poll_lease(arrival, Waker::noop()) == Poll::Ready(Ok(()))
+            && self.log.status() != SlotStatus::Fenced
+            && (self.next_expiry_ms == u64::MAX
+                || self.log.resolve_wall_clock_ms(arrival) < self.next_expiry_ms)
     }
 }
 
-/// By slot, the results of earlier commands. Empty while a command uses them.
-#[derive(Default)]
-pub(crate) struct KeyCounts(pub parking_lot::Mutex<Vec<Option<SlotCount>>>);
+/// By slot, the results of earlier commands.
+pub(crate) struct KeyCounts(pub RwLock<Vec<Option<SlotCount>>>);
+
+impl Default for KeyCounts {
+    fn default() -> Self {
+        Self(RwLock::new(vec![None; SLOT_COUNT]))
+    }
+}

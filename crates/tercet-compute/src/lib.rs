@@ -32,6 +32,7 @@ mod key_profile;
 mod key_rankings;
 mod key_statistics;
 mod keyspace_calls;
+mod log_runs;
 mod long_names;
 mod maintenance;
 mod map_reload;

@@ -14,6 +14,7 @@ use tercet_log::{QUORUM_SIZE, SLOT_COUNT};
 
 use crate::clients::BlockState;
 use crate::diagnostics::{ProcessUsage, read_cpu_seconds};
+use crate::event_loops::get_polling_time;
 use crate::node::Node;
 use crate::statistics::{DurationHistogram, RequestPhase, Total};
 
@@ -78,6 +79,8 @@ fn encode_totals(node: &Node, encoder: &mut DescriptorEncoder) -> fmt::Result {
     let usage = ProcessUsage::read();
     let cpu_seconds = ConstCounter::new(read_cpu_seconds().iter().sum::<f64>());
     encode_metric(encoder, "cpu_seconds", "User and system CPU time", cpu_seconds)?;
+    let polling_seconds = ConstCounter::new(get_polling_time().as_secs_f64());
+    encode_metric(encoder, "polling_seconds", "CPU time that an idle loop used", polling_seconds)?;
 
     let [key_count, expiring_key_count, dataset_bytes] = node.slots.sum_table_sizes();
     let clients = node.clients.collect_all();

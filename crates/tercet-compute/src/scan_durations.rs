@@ -4,14 +4,18 @@
 //! Each node reports its slow scans in the controllers' metadata, which outlives its process. A
 //! duration is rounded up to a *level*, and each level has a key with the minute of its last report.
 
+use std::sync::LazyLock;
+
 use tercet_cluster::{CLUSTER_KEY_PREFIX, ControllerError, Topology};
 use tercet_controller_client::ControllerClient;
 use tokio::sync::watch;
 
+use crate::follower_ports::PORT_REUSE_DELAY;
 use crate::metadata_encoding::{decode_value, encode_value};
 
 /// The total time in which a client scans no node, from its reading of the list of nodes on.
 const MAX_IDLE_MINUTES: u32 = 30;
+const _: () = assert!(PORT_REUSE_DELAY.as_secs() >= 60 * MAX_IDLE_MINUTES as u64);
 /// The limit of level 0, which is not reported. A cursor's start can be 3 minutes early.
 const BASE_DURATION_MINUTES: u32 = 8;
 /// Its limit exceeds the age of any cursor.
@@ -22,13 +26,14 @@ fn get_limit_minutes(level: u32) -> u32 {
     BASE_DURATION_MINUTES << level
 }
 
-fn format_key(level: u32) -> String {
-    format!("{CLUSTER_KEY_PREFIX}scan-duration/{level}")
-}
+/// By level. Each SCAN reads all of them.
+static KEYS: LazyLock<Vec<String>> = LazyLock::new(|| {
+    (0..=MAX_LEVEL).map(|level| format!("{CLUSTER_KEY_PREFIX}scan-duration/{level}")).collect()
+});
 
 /// Returns the revision and the Unix minute of the last report.
 fn read_report(topology: &Topology, level: u32) -> Option<(u64, u32)> {
-    let entry = topology.metadata.get(&format_key(level))?;
+    let entry = topology.metadata.get(&KEYS[level as usize])?;
     Some((entry.revision, decode_value(&entry.value).ok()?))
 }
 
@@ -73,7 +78,9 @@ impl ScanDurations {
                 if minute > reported_minute.unwrap_or(0) + get_limit_minutes(level) {
                     let value = Some(encode_value(&minute).into());
                     // A mismatch means that another node has just reported this level.
-                    let result = controller.swap_metadata(format_key(level), revision, value).await;
+                    let result = controller
+                        .swap_metadata(KEYS[level as usize].clone(), revision, value)
+                        .await;
                     if let Err(error @ ControllerError::MetadataTooLarge { .. }) = result {
                         tracing::warn!(%error, level, "cannot report a slow SCAN");
                     }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use tercet_cluster::MAX_REPLICA_READ_LATENCY;
 
 use crate::diagnostics::read_cpu_seconds;
+use crate::event_loops::get_polling_time;
 use crate::node::Node;
 use crate::statistics::Total;
 
@@ -20,7 +21,7 @@ const MIN_FLOODED_READ_SHARE: f64 = 1.0 / 3.0;
 struct Sample {
     /// One client's long pipeline or costly command leaves the fastest read fast.
     min_latency: Option<Duration>,
-    /// The CPU time of the process, as a fraction of one core for each event loop.
+    /// The CPU time of the process without polling, as a fraction of one core for each event loop.
     utilization: f64,
     /// The replica reads, as a fraction of all commands.
     read_share: f64,
@@ -61,7 +62,8 @@ pub(crate) async fn detect_slow_replica_reads(node: &'static Node) {
     let read_totals = || {
         let get_total = |total| node.statistics.get_total(total) as f64;
         let read_count = get_total(Total::ReplicaReads) + get_total(Total::ForwardedReplicaReads);
-        [read_cpu_seconds().iter().sum(), read_count, get_total(Total::Commands)]
+        let cpu_seconds = read_cpu_seconds().iter().sum::<f64>() - get_polling_time().as_secs_f64();
+        [cpu_seconds, read_count, get_total(Total::Commands)]
     };
     let thread_count = node.config.thread_count() as f64;
     loop {

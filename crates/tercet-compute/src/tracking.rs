@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use tercet_log::Slot;
 use tercet_resp::hash_slot;
 
+use crate::acl::{User, Users};
 use crate::clients::{Client, ClientId};
 use crate::config::ComputeConfig;
 use crate::settings::Settings;
@@ -59,6 +60,8 @@ pub(crate) struct TrackingOptions {
 pub(crate) struct Tracker {
     pub client: Arc<Client>,
     pub options: RwLock<TrackingOptions>,
+    /// Any version of the connection's user. BCAST names only the keys that the current one may read.
+    user: RwLock<Arc<User>>,
     /// The running transaction or script has tracked a key after a write that is not logged yet.
     pub has_read_after_write: AtomicBool,
     deferral: Mutex<Deferral>,
@@ -73,9 +76,13 @@ struct Deferral {
 }
 
 impl Tracker {
-    pub fn new(client: Arc<Client>) -> Self {
+    pub fn new(client: Arc<Client>, user: Arc<User>) -> Self {
         let (options, has_read_after_write, deferral) = Default::default();
-        Self { client, options, has_read_after_write, deferral }
+        Self { client, options, user: RwLock::new(user), has_read_after_write, deferral }
+    }
+
+    pub fn set_user(&self, user: Arc<User>) {
+        *self.user.write() = user;
     }
 
     /// Keeps the invalidations for `slot` until [`Self::finish_request`].
@@ -151,6 +158,8 @@ pub(crate) struct Tracking {
     key_trackers: RwLock<BTreeMap<ClientId, Arc<Tracker>>>,
     broadcast_trackers: RwLock<BTreeMap<ClientId, Arc<Tracker>>>,
     has_broadcast_trackers: AtomicBool,
+    /// `None` until they first change.
+    users: RwLock<Option<Arc<Users>>>,
     key_count: CachePadded<AtomicUsize>,
     /// The lengths of the keys.
     name_bytes: CachePadded<AtomicUsize>,
@@ -218,14 +227,36 @@ impl Tracking {
         self.has_broadcast_trackers.load(Relaxed)
     }
 
+    /// A BCAST client may now read, through any connection, a key whose invalidation it has not got.
+    pub fn set_users(&self, previous: &Users, next: Arc<Users>) {
+        *self.users.write() = Some(next);
+        for tracker in self.broadcast_trackers.read().values() {
+            let user = previous.find_current_version(&tracker.user.read()).cloned();
+            if !user.is_some_and(|user| user.can_read_all_keys()) {
+                tracker.send_invalidation(None, None);
+            }
+        }
+    }
+
     /// Sends one message for each prefix that any of `keys` has.
     pub fn broadcast_invalidations(&self, keys: &BTreeSet<&[u8]>, writer: Option<ClientId>) {
+        let users = self.users.read();
         for tracker in self.broadcast_trackers.read().values() {
-            let options = tracker.options.read();
+            let (options, user) = (tracker.options.read(), tracker.user.read());
+            let Some(user) =
+                users.as_ref().map_or(Some(&*user), |users| users.find_current_version(&user))
+            else {
+                continue;
+            };
             for prefix in &options.prefixes {
                 // On an empty vector's dangling pointer, `memcmp` takes a slow microcode assist.
                 let has_prefix = |key: &&[u8]| prefix.is_empty() || key.starts_with(prefix);
-                let matches: SmallVec<[_; 4]> = keys.iter().copied().filter(has_prefix).collect();
+                let matches: SmallVec<[_; 4]> = keys
+                    .iter()
+                    .copied()
+                    .filter(has_prefix)
+                    .filter(|key| user.can_read_key(key))
+                    .collect();
                 if !matches.is_empty() {
                     tracker.send_invalidation(Some(&matches), writer);
                 }

@@ -76,6 +76,11 @@ impl ControllerConfig {
             "--controllers {} repeats an address",
             members.join(",")
         );
+        ensure!(
+            members.len() >= 3,
+            "--controllers {} must name the controllers of all three zones",
+            members.join(",")
+        );
         Ok(())
     }
 
@@ -87,6 +92,34 @@ impl ControllerConfig {
             degraded_round_trip: self.degraded_round_trip,
             is_weighted_by_load: self.balance_by == BalanceCriterion::Load,
             has_read_replicas: self.read_replicas,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn requires_three_distinct_controllers_including_this_one() {
+        for (controllers, expected) in [
+            ("a:1,b:1,c:1", None),
+            ("a:1", Some("all three zones")),
+            ("a:1,b:1", Some("all three zones")),
+            ("a:1,b:1,b:1", Some("repeats an address")),
+            ("b:1,c:1,d:1", Some("must include a:1")),
+        ] {
+            let flags =
+                format!("test --zone a --listen a:1 --data-dir a --controllers {controllers}");
+            let command = ControllerConfig::augment_args(clap::Command::new("test"));
+            let matches = command.get_matches_from(flags.split(' '));
+            match (ControllerConfig::from_arg_matches(&matches).unwrap().validate(), expected) {
+                (Ok(()), None) => {}
+                (Err(error), Some(expected)) if error.to_string().contains(expected) => {}
+                (actual, _) => panic!("--controllers {controllers} gave {actual:?}"),
+            }
         }
     }
 }

@@ -97,6 +97,15 @@ impl Request {
                         && !self.has_argument("ANY")
                         && !self.command[1].ends_with(b"}distinct")
                 }
+                // Redis 7.2 takes these for a score of 0.
+                name if name.starts_with('z') && (name.contains("range") || name == "zcount") => {
+                    self.has_argument("") || self.has_argument("(")
+                }
+                // It lets a group have read more entries than the stream has had.
+                "xgroup|create" | "xgroup|setid" => (self.command.windows(2))
+                    .any(|pair| pair[0] == b"ENTRIESREAD" && parse_integer(&pair[1]) > Some(0)),
+                // Its deadline overflows.
+                "restore" => parse_integer(&self.command[2]) > Some(1 << 62),
                 "xadd" => self.has_argument("*"),
                 // Redis 7.2 lacks this ID.
                 "xread" => self.has_argument("+"),
@@ -172,6 +181,16 @@ pub(crate) fn generate_requests(
         if request.mode == Mode::Script && request.has_argument("BLOCK") {
             request.mode = Mode::Multi;
         }
+    }
+    // Redis 7.2's XSETID does not lower the groups' read counts, so both servers forget them.
+    if let [request] = &requests[..]
+        && request.has_argument("ENTRIESADDED")
+    {
+        let (mode, key) = (request.mode, request.command[1].clone());
+        requests.extend(["g1", "g2"].map(|group| {
+            let words = [b"XGROUP", &b"SETID"[..], &key, group.as_bytes(), b"0"];
+            Request { mode, command: words.map(<[u8]>::to_vec).into() }
+        }));
     }
     requests.retain(|request| !request.is_incomparable());
     requests

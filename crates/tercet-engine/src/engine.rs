@@ -70,6 +70,8 @@ pub(crate) struct Shared<F: FileSystem> {
     pub fenced_slots: Mutex<BTreeSet<Slot>>,
     pub is_flush_requested: AtomicBool,
     pub is_disk_full: AtomicBool,
+    /// Dead sections took much space when compaction was last planned.
+    pub has_sparse_files: AtomicBool,
     /// The last flush was caused by a threshold and not by a request.
     pub is_busy: AtomicBool,
     /// A slot was marked as corrupt at some time.

@@ -81,19 +81,16 @@ impl<F: FileSystem> Merger<'_, F> {
     #[inline]
     fn select_next_key(&mut self, max_key_hash: u64) -> bool {
         for index in self.sources.drain(..) {
-            if let Some(head) = self.cursors[index].head() {
-                self.heads.insert(index, head.index_key.key_hash);
-            }
+            let head = self.cursors[index].head();
+            self.heads.set_hash(index, head.map(|head| head.index_key.key_hash));
         }
         self.key_hash = self.heads.get_min_hash().min(max_key_hash);
-        while let Some(index) = self.heads.pop_if_hash(self.key_hash) {
-            self.sources.push(index);
-        }
+        self.heads.take_indexes(self.key_hash, &mut self.sources);
         let get_key = |&index: &usize| self.cursors[index].effect().key;
         let Some(key) = self.sources.iter().map(get_key).min() else { return false };
         if self.sources.len() > 1 {
             let collisions = self.sources.extract_if(.., |index| get_key(index) != key);
-            collisions.for_each(|index| self.heads.insert(index, self.key_hash));
+            collisions.for_each(|index| self.heads.set_hash(index, Some(self.key_hash)));
         }
         key.clone_into(&mut self.key);
         true
@@ -126,7 +123,11 @@ impl<F: FileSystem> Merger<'_, F> {
         let is_reduced = sources.len() == 1
             && (starts_with_value || cursors[sources[0]].is_complete || !self.is_complete);
         let mut sink = EffectSink::new(output);
-        while let Some(index) = find_next_effect(cursors, sources, key_hash, key) {
+        // Comparing `key` right after it was copied would stall the processor.
+        let mut first_index = (sources.len() == 1).then_some(sources[0]);
+        while let Some(index) =
+            first_index.take().or_else(|| find_next_effect(cursors, sources, key_hash, key))
+        {
             let cursor = &mut cursors[index];
             let head = cursor.head().expect("the cursor has an effect of the key");
             if head.index_key.member_hash > member_range.last {

@@ -62,6 +62,7 @@ pub fn recover<F: FileSystem>(fs: Arc<F>, config: EngineConfig, salt: u64) -> Re
         fenced_slots: Mutex::default(),
         is_flush_requested: false.into(),
         is_disk_full: false.into(),
+        has_sparse_files: false.into(),
         is_busy: false.into(),
         has_found_corruption: false.into(),
         needs_planning: true.into(),

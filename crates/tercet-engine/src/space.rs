@@ -70,6 +70,12 @@ impl<F: FileSystem> Engine<F> {
         })
     }
 
+    /// Whether the disk is full, and compaction is about to free a part of it.
+    pub fn is_reclaiming_space(&self) -> bool {
+        let Shared { is_disk_full, has_sparse_files, .. } = &*self.shared;
+        is_disk_full.load(Ordering::Relaxed) && has_sparse_files.load(Ordering::Relaxed)
+    }
+
     /// Retains the WAL from `position` on for readers, within `max_retained_wal_bytes`. They get at most
     /// half of the space that the data leaves in `space`, so the caller must repeat this as the data grows.
     pub fn retain_for_readers(&self, position: Option<u64>, space: FreeSpace) {

@@ -2,8 +2,10 @@
 //! its branches, and this tree has none that depend on them (`journal/storage-amplification.md`).
 
 const EMPTY: u128 = u128::MAX;
+/// Set in a node if another entry of its subtree may have the same hash.
+const TIE_BIT: u128 = 1;
 
-/// A node has the least entry of its subtree: a hash in the high half, and an index in the low half.
+/// A node has the least entry of its subtree: a hash in the high half, then an index and `TIE_BIT`.
 /// The root is node 1, and the second half are the leaves.
 pub struct Tournament(Vec<u128>);
 
@@ -12,9 +14,20 @@ impl Tournament {
         Self(vec![EMPTY; 2 * index_count.next_power_of_two()])
     }
 
+    /// Adds, replaces or removes the entry of `index`.
     #[inline]
-    pub fn insert(&mut self, index: usize, hash: u64) {
-        self.set_leaf(index, u128::from(hash) << 64 | index as u128);
+    pub fn set_hash(&mut self, index: usize, hash: Option<u64>) {
+        let mut entry = hash.map_or(EMPTY, |hash| u128::from(hash) << 64 | (index as u128) << 1);
+        let mut node = self.0.len() / 2 + index;
+        while node > 1 {
+            self.0[node] = entry;
+            let sibling = self.0[node ^ 1];
+            let is_tie = sibling >> 64 == entry >> 64;
+            entry = std::hint::select_unpredictable(sibling < entry, sibling, entry);
+            entry |= u128::from(is_tie) * TIE_BIT;
+            node /= 2;
+        }
+        self.0[1] = entry;
     }
 
     /// `u64::MAX` if there is no entry.
@@ -23,55 +36,48 @@ impl Tournament {
         (self.0[1] >> 64) as u64
     }
 
-    /// Removes the least entry if it has `hash`, and returns its index. Ties go to the lowest index.
+    /// Adds the indexes that have `hash` to `indexes` in ascending order, if that is the least hash.
+    /// The caller must then set each one again. Most keys have one index, and so cost one update.
     #[inline]
-    pub fn pop_if_hash(&mut self, hash: u64) -> Option<usize> {
-        (self.get_min_hash() == hash && self.0[1] != EMPTY).then(|| {
-            let index = self.0[1] as u64 as usize;
-            self.set_leaf(index, EMPTY);
-            index
-        })
-    }
-
-    #[inline]
-    fn set_leaf(&mut self, index: usize, mut entry: u128) {
-        let mut node = self.0.len() / 2 + index;
-        while node > 1 {
-            self.0[node] = entry;
-            let sibling = self.0[node ^ 1];
-            entry = std::hint::select_unpredictable(sibling < entry, sibling, entry);
-            node /= 2;
+    pub fn take_indexes(&mut self, hash: u64, indexes: &mut Vec<usize>) {
+        while self.get_min_hash() == hash && self.0[1] != EMPTY {
+            let index = (self.0[1] as u64 >> 1) as usize;
+            indexes.push(index);
+            if self.0[1] & TIE_BIT == 0 {
+                break;
+            }
+            self.set_hash(index, None);
         }
-        self.0[1] = entry;
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
 
     #[test]
-    fn yields_entries_like_an_ordered_set() {
+    fn yields_the_indexes_of_the_least_hash() {
         let mut random = ChaCha8Rng::seed_from_u64(1);
         for index_count in 0..20 {
-            let (mut actual, mut expected) = (Tournament::new(index_count), BTreeSet::new());
+            let (mut tournament, mut hashes) =
+                (Tournament::new(index_count), vec![None; index_count]);
+            let mut indexes = Vec::from_iter(0..index_count);
             for _ in 0..200 {
-                let index = random.random_range(0..2 * index_count + 1);
-                if index < index_count && expected.iter().all(|&(_, other)| other != index) {
-                    let hash = [0, u64::MAX, random.random()][random.random_range(0..3)];
-                    actual.insert(index, hash);
-                    expected.insert((hash, index));
-                } else {
-                    let hash = actual.get_min_hash();
-                    assert_eq!(actual.pop_if_hash(hash ^ 1), None);
-                    let entry = actual.pop_if_hash(hash).map(|index| (hash, index));
-                    assert_eq!(entry, expected.pop_first());
+                indexes.extend((0..index_count).filter(|_| random.random_bool(0.2)));
+                for index in indexes.drain(..) {
+                    let choices = [None, Some(0), Some(u64::MAX), Some(random.random())];
+                    hashes[index] = choices[random.random_range(0..choices.len())];
+                    tournament.set_hash(index, hashes[index]);
                 }
+                let hash = hashes.iter().flatten().copied().min().unwrap_or(u64::MAX);
+                assert_eq!(tournament.get_min_hash(), hash);
+                tournament.take_indexes(hash ^ 1, &mut indexes);
+                tournament.take_indexes(hash, &mut indexes);
+                let expected = (0..index_count).filter(|&index| hashes[index] == Some(hash));
+                assert_eq!(indexes, Vec::from_iter(expected));
             }
         }
     }

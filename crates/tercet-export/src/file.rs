@@ -75,6 +75,7 @@ impl ItemSink for FileSink {
             let mut entries = EncodedEntries::new(ValueFormat {
                 dialect,
                 suffix: suffix.unwrap_or(ListpackSuffix::Long),
+                has_producers: false,
             });
             let mut ambiguous_key = None;
             let key_count = visit_keys(snapshot.table, 0, |key, value, deadline_ms| {

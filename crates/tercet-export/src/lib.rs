@@ -8,6 +8,7 @@ mod arguments;
 mod compatibility;
 mod file;
 mod live;
+mod parallel;
 mod snapshot;
 mod standby;
 

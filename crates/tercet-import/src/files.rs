@@ -80,10 +80,18 @@ pub async fn import_files(args: &ImportArgs, client: ClusterClient) -> Result<()
     let total_bytes = args.rdb.iter().flat_map(std::fs::metadata).map(|file| file.len()).sum();
     let session = Session::start(args, client, None).await?;
     let (sink, reader_sink) = (session.sink.clone(), session.sink.clone());
+    let load_libraries = async |libraries: &Libraries| {
+        // A part must agree with the other parts, as the files of one import must with each other.
+        if sink.slots.is_some() && !args.overwrite {
+            libraries.add_to(&sink.client).await
+        } else {
+            libraries.load_into(&sink.client).await
+        }
+    };
     let import = async {
         // Only the cluster can tell whether it accepts a library.
         let library_count =
-            checked_libraries.load_into(&sink.client).await.context("no key was written")?;
+            load_libraries(&checked_libraries).await.context("no key was written")?;
         let thread_count = if args.overwrite { 1 } else { MAX_CONCURRENT_FILES };
         let import_file =
             move |input: &mut FileInput| import_snapshot(input, None, &reader_sink).map(drop);
@@ -93,7 +101,7 @@ pub async fn import_files(args: &ImportArgs, client: ClusterClient) -> Result<()
         if libraries == checked_libraries {
             return Ok(library_count);
         }
-        libraries.load_into(&sink.client).await
+        load_libraries(&libraries).await
     };
     let format_progress = async || {
         format!(

@@ -42,7 +42,8 @@ async fn select_mode(args: &ImportArgs) -> Result<()> {
         std::fs::metadata(path).with_context(|| format!("cannot open {}", path.display()))?;
     }
     let (network, controller) = connect_to_cluster(&args.network).await?;
-    let client = ClusterClient::new(controller.clone(), Connector::new(&args.client, &network)?);
+    let connector = Connector::new(&args.client, &network)?.with_bulk_pacing();
+    let client = ClusterClient::new(controller.clone(), connector);
     if args.part.finish {
         return files::finish_parts(&client).await;
     }

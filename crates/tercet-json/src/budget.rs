@@ -1,4 +1,4 @@
-//! The limit on the work of one command on one document.
+//! The limit on the work and the temporary memory of one command on one document.
 
 use crate::{JsonError, Result};
 
@@ -10,15 +10,34 @@ const BYTES_PER_STEP: usize = 16;
 /// Counts steps of about 10 ns: the visit of a value, a comparison, or 16 bytes of output.
 pub struct Budget {
     remaining_count: usize,
+    /// For matches and text.
+    spare_bytes: usize,
 }
 
 impl Budget {
-    pub const MAX: Self = Self { remaining_count: MAX_STEP_COUNT };
+    pub const MAX: Self = Self { remaining_count: MAX_STEP_COUNT, spare_bytes: usize::MAX };
 
     /// `input_bytes` is the size of the packed document and of the command's arguments.
     pub fn new(input_bytes: usize) -> Self {
         let count = BASE_STEP_COUNT + STEPS_PER_DOCUMENT_BYTE * input_bytes;
-        Self { remaining_count: count.min(MAX_STEP_COUNT) }
+        Self { remaining_count: count.min(MAX_STEP_COUNT), ..Self::MAX }
+    }
+
+    pub fn with_memory_limit(self, spare_bytes: usize) -> Self {
+        Self { spare_bytes, ..self }
+    }
+
+    pub(crate) fn get_spare_bytes(&self) -> usize {
+        self.spare_bytes
+    }
+
+    #[inline]
+    pub(crate) fn charge_memory(&mut self, byte_count: usize) -> Result<()> {
+        let Some(spare_bytes) = self.spare_bytes.checked_sub(byte_count) else {
+            return Err(JsonError::OutOfMemory);
+        };
+        self.spare_bytes = spare_bytes;
+        Ok(())
     }
 
     pub fn get_remaining_steps(&self) -> usize {

@@ -3,6 +3,7 @@
 use std::ops::{Range, RangeBounds};
 
 use tercet_buffer::Buffer;
+use tercet_prefetch::prefetch_bytes;
 
 use crate::edit::{Editor, edit_packed};
 use crate::name_index::NameIndex;
@@ -180,7 +181,11 @@ impl Container {
     fn locate_item(&self, step: Step) -> Option<ItemAddress> {
         let search_chunk = |position: usize, step| {
             let (index_in_chunk, value_offset) = match &self.chunks.get(position)?.content {
-                Content::Items(bytes) => packed::find_item(self.kind(), bytes, step)?,
+                Content::Items(bytes) => {
+                    // Each item's offset depends on the one before, so the misses would not overlap.
+                    prefetch_bytes(bytes.as_ptr(), bytes.len().min(MAX_PACKED_BYTES));
+                    packed::find_item(self.kind(), bytes, step)?
+                }
                 Content::Child(child) => match step {
                     Step::Name(name) if *name != *child.name => return None,
                     _ => (0, 0),

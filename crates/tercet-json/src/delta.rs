@@ -18,6 +18,11 @@ const APPEND_STRING: u8 = 5;
 /// Bounds the log record of one command, which repeats a location for each match.
 const MAX_LIST_BYTES: usize = 2 * MAX_DOCUMENT_BYTES;
 
+/// For a delta's offset, the header of its effect and its undo record.
+const DELTA_OVERHEAD_BYTES: usize = 48;
+/// A replaced value is copied once, into its undo record, and a delta several times.
+const REPLACED_BYTE_DIVISOR: usize = 4;
+
 /// A change of the value at a location. The operands are encoded in the order of the fields.
 #[derive(Clone, Copy, Debug)]
 pub enum Operation<'a> {
@@ -138,19 +143,57 @@ impl<'a> Delta<'a> {
     }
 }
 
+/// What an encoded delta changes, which is much faster to find than [`Delta::decode`] is.
+pub enum DeltaTarget<'a> {
+    /// It replaces the value there with one that is not an array or object.
+    Scalar(Location<'a>),
+    StringEnd(Location<'a>),
+    /// It inserts or removes elements of an array.
+    Elements,
+    Other,
+}
+
+impl<'a> DeltaTarget<'a> {
+    /// The location is not validated, so only compare it, or call [`Location::has_index`].
+    #[inline]
+    pub fn decode(bytes: &'a [u8]) -> Option<Self> {
+        let (&code, mut input) = bytes.split_first()?;
+        let location = Location(packed::split_value(&mut input)?.1);
+        Some(match code {
+            REPLACE if !packed::split_value(&mut input)?.0.is_collection() => {
+                Self::Scalar(location)
+            }
+            APPEND_STRING => Self::StringEnd(location),
+            SPLICE => Self::Elements,
+            _ => Self::Other,
+        })
+    }
+}
+
 /// The deltas of one command, collected and checked against the limits before any is applied.
 pub struct DeltaList {
     bytes: Vec<u8>,
     end_offsets: SmallVec<[usize; 2]>,
     /// The document's packed length after the deltas, ignoring changes of headers' lengths.
     document_length: usize,
+    max_bytes: usize,
 }
 
 impl DeltaList {
     /// `root` is `None` for an absent key.
     pub fn new(root: Option<Value>) -> Self {
         let document_length = root.map_or(0, Value::packed_length);
-        Self { bytes: Vec::new(), end_offsets: SmallVec::new(), document_length }
+        Self {
+            bytes: Vec::new(),
+            end_offsets: SmallVec::new(),
+            document_length,
+            max_bytes: usize::MAX,
+        }
+    }
+
+    /// Makes [`Self::push`] fail once the deltas, with what each needs when it is logged, exceed `max_bytes`.
+    pub fn with_memory_limit(self, max_bytes: usize) -> Self {
+        Self { max_bytes, ..self }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -165,6 +208,10 @@ impl DeltaList {
 
     pub fn replace_value(&mut self, location: Location, old: Value, new: Value) -> Result<()> {
         self.document_length = self.document_length.saturating_sub(old.packed_length());
+        if !location.is_root() {
+            self.max_bytes =
+                self.max_bytes.saturating_sub(old.packed_length() / REPLACED_BYTE_DIVISOR);
+        }
         self.push(location, Operation::Replace(new))
     }
 
@@ -211,6 +258,9 @@ impl DeltaList {
             return Err(JsonError::TooCostly("its changes exceed 128 MiB"));
         }
         self.end_offsets.push(output.len());
+        if output.len() + self.end_offsets.len() * DELTA_OVERHEAD_BYTES > self.max_bytes {
+            return Err(JsonError::OutOfMemory);
+        }
         Ok(())
     }
 }

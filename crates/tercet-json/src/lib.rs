@@ -21,7 +21,7 @@ mod text;
 mod value;
 
 pub use budget::Budget;
-pub use delta::{Delta, DeltaList, Operation};
+pub use delta::{Delta, DeltaList, DeltaTarget, Operation};
 pub use document::{Document, apply_to_packed};
 pub use draft::Draft;
 pub use edit::Undo;
@@ -50,6 +50,9 @@ pub enum JsonError {
     TooLarge,
     #[error("the JSON path is too costly: {0}")]
     TooCostly(&'static str),
+    /// The command can be repeated with a [`Budget`] that has more.
+    #[error("the JSON command needs more memory than it has reserved")]
+    OutOfMemory,
 }
 
 type Result<T> = std::result::Result<T, JsonError>;

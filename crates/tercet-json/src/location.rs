@@ -3,7 +3,7 @@
 use std::fmt;
 
 use crate::Value;
-use crate::packed::{self, Kind};
+use crate::packed::{self, Header, Kind};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step<'a> {
@@ -15,7 +15,7 @@ pub enum Step<'a> {
 /// Steps from the root, as packed strings and integers. `Display` gives a JSONPath.
 ///
 /// A value is ordered directly before its descendants, and an array's elements by index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Location<'a>(pub(crate) &'a [u8]);
 
 impl<'a> Location<'a> {
@@ -34,6 +34,16 @@ impl<'a> Location<'a> {
         let (header, name) = (!self.is_root()).then(|| packed::read_value(&mut self.0))?;
         let is_name = header.kind == Kind::String;
         Some((if is_name { Step::Name(name) } else { Step::Index(header.argument as usize) }, self))
+    }
+
+    /// Also true if the location is malformed, as that of a [`crate::DeltaTarget`] can be.
+    pub fn has_index(mut self) -> bool {
+        while let Some((Header { kind: Kind::String, .. }, _)) =
+            packed::split_value(&mut { self.0 })
+        {
+            packed::read_value(&mut self.0);
+        }
+        !self.is_root()
     }
 
     /// Returns the parent and the last step.
@@ -93,7 +103,7 @@ impl LocationBuffer {
     pub fn push(&mut self, step: Step) -> usize {
         let old_length = self.0.len();
         // Most locations then need one allocation.
-        self.0.reserve(32);
+        self.0.reserve(if old_length == 0 { 64 } else { 0 });
         match step {
             Step::Name(name) => packed::append_contents(&mut self.0, Kind::String, name),
             Step::Index(index) => packed::append_count(&mut self.0, index),

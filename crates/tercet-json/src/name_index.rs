@@ -6,6 +6,7 @@
 use std::sync::LazyLock;
 
 use ahash::RandomState;
+use tercet_prefetch::prefetch_value;
 
 use crate::container::fit_capacity;
 
@@ -81,7 +82,10 @@ impl NameIndex {
     #[inline]
     pub fn find_positions(&self, name: &[u8]) -> impl Iterator<Item = usize> {
         let expected = Entry::new(name, 0);
-        (self.buckets[self.find_bucket(expected)].iter())
+        let bucket = &self.buckets[self.find_bucket(expected)][..];
+        prefetch_value(bucket);
+        bucket
+            .iter()
             .filter(move |entry| entry.hash() == expected.hash())
             .map(|entry| self.positions[entry.chunk_id()] as usize)
     }

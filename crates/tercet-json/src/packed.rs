@@ -118,7 +118,10 @@ impl Header {
 
     #[inline]
     pub fn append_to(self, output: &mut Vec<u8>) {
-        output.extend_from_slice(&self.encode()[..self.length]);
+        // A copy of variable length is a call of `memcpy`.
+        let bytes = self.encode();
+        output.push(bytes[0]);
+        bytes[1..self.length].iter().for_each(|&byte| output.push(byte));
     }
 
     /// Writes this header in place of `range`.
@@ -152,32 +155,42 @@ pub(crate) fn read_value<'a>(input: &mut &'a [u8]) -> (Header, &'a [u8]) {
     (header, &value[header.length..])
 }
 
+/// Like [`read_value`], for untrusted input, of which it checks only the length.
+#[inline(always)]
+pub(crate) fn split_value<'a>(input: &mut &'a [u8]) -> Option<(Header, &'a [u8])> {
+    let header = Header::read(input.split_off(..get_header_length(*input.first()?))?);
+    Some((header, input.split_off(..header.content_length())?))
+}
+
 /// Like [`read_value`], for untrusted input whose nesting may be at most `max_depth`.
+#[inline(always)]
 pub(crate) fn read_valid_value<'a>(
     input: &mut &'a [u8],
     max_depth: usize,
 ) -> Option<(Header, &'a [u8])> {
-    let header = Header::read(input.split_off(..get_header_length(*input.first()?))?);
-    let contents = input.split_off(..header.content_length())?;
+    let (header, contents) = split_value(input)?;
     let is_valid = match header.kind {
         Kind::Literal => header.argument <= 2,
         Kind::Unsigned | Kind::Decimal => true,
         Kind::Negative => header.argument <= i64::MAX as u64,
         Kind::Float => header.to_float().is_finite(),
-        Kind::String => str::from_utf8(contents).is_ok(),
+        Kind::String => contents.is_ascii() || str::from_utf8(contents).is_ok(),
         Kind::Array | Kind::Object => {
-            let (mut items, item_depth) = (contents, max_depth.checked_sub(1)?);
-            while !items.is_empty() {
-                if header.kind == Kind::Object {
-                    read_valid_value(&mut items, 0).filter(|name| name.0.kind == Kind::String)?;
-                }
-                read_valid_value(&mut items, item_depth)?;
-            }
-            true
+            validate_items(header.kind, contents, max_depth.checked_sub(1)?).is_some()
         }
     };
     let is_shortest = Header::new(header.kind, header.argument).length == header.length;
     (is_valid && is_shortest).then_some((header, contents))
+}
+
+fn validate_items(kind: Kind, mut items: &[u8], max_depth: usize) -> Option<()> {
+    while !items.is_empty() {
+        if kind == Kind::Object {
+            read_valid_value(&mut items, 0).filter(|name| name.0.kind == Kind::String)?;
+        }
+        read_valid_value(&mut items, max_depth)?;
+    }
+    Some(())
 }
 
 /// An array's element or an object's member, in a sequence of such items.

@@ -313,14 +313,14 @@ pub fn format_text(
     whitespace: Whitespace,
     budget: &mut Budget,
 ) -> crate::Result<Vec<u8>> {
-    let mut output =
-        BoundedOutput { bytes: Vec::with_capacity(128), max_length: budget.get_remaining_bytes() };
+    let max_length = budget.get_remaining_bytes().min(budget.get_spare_bytes());
+    let mut output = BoundedOutput { bytes: Vec::with_capacity(128), max_length };
     let result = if whitespace == Whitespace::default() {
         serde_json::to_writer(&mut output, values)
     } else {
         let formatter = WhitespaceFormatter { whitespace, depth: 0, has_item: false };
         values.serialize(&mut serde_json::Serializer::with_formatter(&mut output, formatter))
     };
-    budget.charge_bytes(result.map_or(output.max_length, |()| output.bytes.len()))?;
-    Ok(output.bytes)
+    budget.charge_bytes(if result.is_ok() { output.bytes.len() } else { max_length })?;
+    result.map(|()| output.bytes).map_err(|_| JsonError::OutOfMemory)
 }

@@ -52,6 +52,7 @@ pub struct Connector {
     password: Option<String>,
     tls: Option<TlsConnector>,
     tls_name: Option<String>,
+    is_bulk_load: bool,
 }
 
 fn parse_file<T>(path: &Path, parse: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {
@@ -101,6 +102,11 @@ impl Connector {
         Ok(self)
     }
 
+    /// Lets the servers slow its connections down to the slowest replica.
+    pub fn with_bulk_pacing(self) -> Self {
+        Self { is_bulk_load: true, ..self }
+    }
+
     /// Enables TLS if there is an `authority_path`.
     pub fn with_tls(
         self,
@@ -127,6 +133,10 @@ impl Connector {
                 "{address} refused user {user}: {}",
                 reply.as_error().unwrap_or_default()
             );
+        }
+        if self.is_bulk_load {
+            // The load is correct without it, so the user need not have this permission.
+            connection.call(&["CLIENT", "SETINFO", "LIB-NAME", "tercet-loader"]).await?;
         }
         Ok(connection)
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tercet_data::stream::{Stream, StreamId};
+use tercet_data::stream::{DeduplicationLimits, Stream, StreamId};
 use tercet_resp::Limits;
 
 use crate::Pipeline;
@@ -22,8 +22,12 @@ pub fn is_large_stream(stream: &Stream) -> bool {
         let names = group.consumers.keys().map(|name| name.len()).chain([name.len()]);
         names.chain(std::iter::repeat_n(0, group.pending_entries.len()))
     });
-    let size_bytes: usize =
-        entries.chain(groups).map(|bytes: usize| bytes + RECORD_OVERHEAD_BYTES).sum();
+    let producers = stream.get_deduplication().map(|state| state.get_heap_bytes());
+    let size_bytes: usize = entries
+        .chain(groups)
+        .chain(producers)
+        .map(|bytes: usize| bytes + RECORD_OVERHEAD_BYTES)
+        .sum();
     size_bytes + RECORD_OVERHEAD_BYTES > Limits::DEFAULT.max_argument_bytes
 }
 
@@ -98,6 +102,19 @@ impl Pipeline {
             let count =
                 group.position.read_count.and_then(|count| i64::try_from(count).ok()).unwrap_or(-1);
             add_command(&[b"XGROUP", b"SETID", key, name], format!("{id} ENTRIESREAD {count}"));
+        }
+        if let Some(state) = stream.get_deduplication() {
+            let DeduplicationLimits { duration_seconds, max_message_count } = state.get_limits();
+            let limits =
+                format!("IDMP-DURATION {duration_seconds} IDMP-MAXSIZE {max_message_count}");
+            add_command(&[b"XCFGSET", key], limits);
+            for (name, producer) in state.get_producers() {
+                // XIDMPRECORD needs the entry.
+                let messages = producer.iter_messages();
+                for (message, id) in messages.filter(|(_, id)| stream.get_entry(*id).is_some()) {
+                    add_command(&[b"XIDMPRECORD", key, name, message], format_stream_id(id));
+                }
+            }
         }
         self.add_deadline(b"PEXPIREAT", key, deadline_ms, &[]);
     }

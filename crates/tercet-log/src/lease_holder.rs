@@ -12,6 +12,7 @@ mod grantor;
 mod storage_clocks;
 #[cfg(test)]
 mod tests;
+mod transfer;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,6 +23,7 @@ pub use self::confirmation::{CONFIRMATION_INTERVAL, ConfirmationRound, PROBE_INT
 pub use self::grantor::Channel;
 use self::grantor::{ChannelState, Grantor};
 pub use self::storage_clocks::{ClockOffset, ControllerClocks, StorageClocks};
+pub use self::transfer::ProbeTimes;
 use crate::message::{LeaseGrant, LeaseRequest};
 use crate::replica::ProtocolError;
 use crate::writer::Claim;

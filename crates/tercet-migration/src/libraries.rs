@@ -94,8 +94,29 @@ impl Libraries {
             client
                 .change_metadata(&[&b"FUNCTION"[..], b"LOAD", b"REPLACE", code])
                 .await
-                .with_context(|| format!("cannot load function library {}", quote_bytes(header)))?;
+                .with_context(|| describe_failed_load(header))?;
         }
         Ok(self.0.len())
     }
+
+    /// Like [`Self::load_into`], but fails if the cluster has another version of a library. The
+    /// cluster decides that, so only one of two concurrent imports succeeds.
+    pub async fn add_to(&self, client: &ClusterClient) -> Result<usize> {
+        for (header, code) in &self.0 {
+            if let Err(error) = client.change_metadata(&[&b"FUNCTION"[..], b"LOAD", code]).await {
+                let existing = Self::read_from(client).await?;
+                let existing_code = existing.0.get(header).ok_or(error);
+                ensure!(
+                    existing_code.with_context(|| describe_failed_load(header))? == code,
+                    "the cluster has another version of function library {}; --overwrite replaces it",
+                    quote_bytes(header)
+                );
+            }
+        }
+        Ok(self.0.len())
+    }
+}
+
+fn describe_failed_load(header: &[u8]) -> String {
+    format!("cannot load function library {}", quote_bytes(header))
 }

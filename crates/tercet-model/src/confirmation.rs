@@ -7,37 +7,52 @@ use stateright::{Model, Property};
 
 use crate::Guard;
 
-const LEASE_TICKS: u8 = 2;
-const MAX_TICKS: u8 = 3;
+pub const LEASE_TICKS: u8 = 2;
+pub const MAX_TICKS: u8 = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Clock {
-    time: u8,
-    is_stopped: bool,
+pub struct Clock {
+    pub time: u8,
+    pub is_stopped: bool,
     /// Each clock stops at most once.
-    stopped_ticks: u8,
+    pub stopped_ticks: u8,
 }
 
 impl Clock {
-    fn advance(&mut self) {
+    pub fn toggle(&mut self) {
+        self.is_stopped = !self.is_stopped && self.stopped_ticks == 0;
+    }
+
+    pub fn advance(&mut self) {
         *(if self.is_stopped { &mut self.stopped_ticks } else { &mut self.time }) += 1;
     }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Request {
-    send_time: u8,
+pub struct Request {
+    pub send_time: u8,
     /// Orders it within one tick, as nanoseconds do.
-    follows_read: bool,
+    pub follows_read: bool,
     /// The replica's clock, once it has answered.
-    replica_time: Option<u8>,
+    pub replica_time: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Sample {
-    send_time: u8,
-    receive_time: u8,
-    replica_time: u8,
+pub struct Sample {
+    pub send_time: u8,
+    pub receive_time: u8,
+    pub replica_time: u8,
+}
+
+pub fn has_agreement(baseline: Sample, sample: Sample, removed_guard: Option<Guard>) -> bool {
+    let elapsed = sample.replica_time - baseline.replica_time;
+    let min_elapsed = sample.send_time - baseline.receive_time;
+    let max_elapsed = sample.receive_time - baseline.send_time;
+    let is_consistent = (min_elapsed..=max_elapsed).contains(&elapsed);
+    elapsed < LEASE_TICKS
+        && (removed_guard == Some(Guard::CompareClocks)
+            || is_consistent
+                && (min_elapsed == max_elapsed || removed_guard == Some(Guard::BoundAnswerDelay)))
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -91,15 +106,8 @@ impl ConfirmationModel {
     }
 
     fn has_agreement(&self, baseline: Sample, sample: Sample) -> bool {
-        let elapsed = sample.replica_time - baseline.replica_time;
-        let min_elapsed = sample.send_time - baseline.receive_time;
-        let max_elapsed = sample.receive_time - baseline.send_time;
-        let is_consistent = (min_elapsed..=max_elapsed).contains(&elapsed);
-        elapsed < LEASE_TICKS
+        has_agreement(baseline, sample, self.removed_guard)
             && (!self.has_one_host || !self.has_guard(Guard::CompareHosts))
-            && (!self.has_guard(Guard::CompareClocks)
-                || is_consistent
-                    && (min_elapsed == max_elapsed || !self.has_guard(Guard::BoundAnswerDelay)))
     }
 }
 
@@ -134,8 +142,6 @@ impl Model for ConfirmationModel {
         let (mut next, now) = (*state, state.owner_clock.time);
         let has_read = state.is_read_stale.is_some();
         let new_request = Request { send_time: now, follows_read: has_read, replica_time: None };
-        let toggle_clock =
-            |clock: &mut Clock| clock.is_stopped = !clock.is_stopped && clock.stopped_ticks == 0;
         match action {
             Action::AdvanceTime if now + state.owner_clock.stopped_ticks < MAX_TICKS => {
                 next.owner_clock.advance();
@@ -144,11 +150,11 @@ impl Model for ConfirmationModel {
             }
             Action::AdvanceTime => {}
             Action::ToggleOwnerClock => {
-                toggle_clock(&mut next.owner_clock);
+                next.owner_clock.toggle();
                 next.replica_clock =
                     if self.has_one_host { next.owner_clock } else { next.replica_clock };
             }
-            Action::ToggleReplicaClock => toggle_clock(&mut next.replica_clock),
+            Action::ToggleReplicaClock => next.replica_clock.toggle(),
             Action::StartSuccessor => next.has_successor = state.lease_ticks == 0,
             Action::ExecuteRead => {
                 state.renewal.filter(|&(time, _)| !has_read && now < time + LEASE_TICKS)?;

@@ -2,8 +2,8 @@
 //!
 //! [`LogModel`] covers fencing, tail recovery, disk rollback and replica change. [`LeaseModel`]
 //! covers read leases. [`ConfirmationModel`] and [`HoldModel`] cover reads and writes after a clock
-//! has stopped, and [`ReadIndexModel`] reads at a follower. They check the rules, not the code, and
-//! share no code with the product.
+//! has stopped, and [`ReadIndexModel`] and [`LeaseTransferModel`] reads at a follower. They check the
+//! rules, not the code, and share no code with the product.
 //!
 //! A request and its durable effect on a replica are one step, which can happen at any time after
 //! the sender is able to send it, any number of times, or never. That stands for delay,
@@ -15,6 +15,7 @@ mod confirmation;
 mod controller;
 mod hold;
 mod lease;
+mod lease_transfer;
 mod log;
 mod read_index;
 #[cfg(test)]
@@ -23,6 +24,7 @@ mod tests;
 pub use confirmation::ConfirmationModel;
 pub use hold::HoldModel;
 pub use lease::LeaseModel;
+pub use lease_transfer::LeaseTransferModel;
 pub use log::LogModel;
 pub use read_index::ReadIndexModel;
 
@@ -120,8 +122,10 @@ pub enum Guard {
     ReportClockJump,
     /// A follower's read uses only a probe that was sent after its arrival (I13).
     ProbeAfterArrival,
-    /// An owner answers a probe only after a confirmation, like a read.
+    /// A probe needs a confirmation like a read, by the owner or by the follower.
     ConfirmProbes,
+    /// A follower counts the owner's lease from a probe that arrived before the renewal was sent.
+    CountLeaseFromEarlierProbe,
     /// A claimant answers no probe until the earlier leases have ended.
     ProbeServingOwner,
     /// The read index is what the owner knows to be committed, not what two replicas hold.
@@ -130,7 +134,7 @@ pub enum Guard {
     ReachReadIndex,
     /// It has not passed it, even with committed records.
     StopAtReadIndex,
-    /// A replica supplies records up to a read index only if it holds the index's record.
+    /// Of the records that it pulls, a follower uses only those of the read index's epoch.
     PullFromIndexEpoch,
 }
 

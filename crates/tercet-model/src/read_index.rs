@@ -48,6 +48,7 @@ pub struct State {
     adopted_length: Option<u8>,
     /// The first owner's lease has ended, and the second serves.
     has_takeover: bool,
+    /// The log from which the follower has pulled, at any earlier time and up to its uncommitted end.
     replica_log: Position,
     table: Position,
     probe: Option<Probe>,
@@ -228,12 +229,10 @@ impl Model for ReadIndexModel {
             }
             Action::PullRecord => {
                 let Probe::Answered(index) = state.probe? else { return None };
-                let has_index = match self.has_guard(Guard::PullFromIndexEpoch) {
-                    true => state.is_prefix(index, state.replica_log),
-                    false => index.length <= state.replica_log.length,
-                };
-                (has_index && state.table.length < index.length).then_some(())?;
+                (state.table.length < index.length.min(state.replica_log.length)).then_some(())?;
                 next.table = state.get_position(state.replica_log.epoch, state.table.length + 1);
+                (next.table.epoch == index.epoch || !self.has_guard(Guard::PullFromIndexEpoch))
+                    .then_some(())?;
             }
             Action::ReceiveRead => {
                 (state.read.is_none() && state.answered_count < FOLLOWER_READ_COUNT)

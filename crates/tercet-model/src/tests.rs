@@ -6,7 +6,8 @@ use std::hash::Hash;
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
 use crate::{
-    ConfirmationModel, Guard, HoldModel, LeaseModel, LogModel, Parameters, ReadIndexModel,
+    ConfirmationModel, Guard, HoldModel, LeaseModel, LeaseTransferModel, LogModel, Parameters,
+    ReadIndexModel,
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -117,6 +118,20 @@ fn follower_reads_are_safe_and_need_each_guard() {
     for removed_guard in [None].into_iter().chain(guards.map(Some)) {
         let parameters = Parameters { removed_guard, ..Parameters::default() };
         check_model(ReadIndexModel { removed_guard }, parameters);
+    }
+}
+
+#[test]
+fn follower_that_relies_on_the_owners_lease_is_safe_and_needs_each_guard() {
+    let guards = [
+        Guard::CountLeaseFromEarlierProbe,
+        Guard::RenewAfterArrival,
+        Guard::CompareClocks,
+        Guard::BoundAnswerDelay,
+    ];
+    for removed_guard in [None].into_iter().chain(guards.map(Some)) {
+        let parameters = Parameters { removed_guard, ..Parameters::default() };
+        check_model(LeaseTransferModel { removed_guard }, parameters);
     }
 }
 

@@ -160,7 +160,9 @@ impl TlsFiles {
         let validity =
             name_file_in_error(&self.certificate_path, || Ok(parse_validity(&certificates)?))?;
         name_file_in_error(&self.key_path, || {
-            let key = PrivateKeyDer::from_pem_slice(&read_pem_file(&self.key_path)?)?;
+            let key = PrivateKeyDer::pem_slice_iter(&read_pem_file(&self.key_path)?)
+                .next()
+                .ok_or("the file holds no unencrypted PEM private key")??;
             let server_config = ServerConfig::builder_with_provider(provider.clone())
                 .with_safe_default_protocol_versions()?
                 .with_client_cert_verifier(verifier.clone())
@@ -256,6 +258,20 @@ mod tests {
             fs::write(&files.key_path, key.serialize_pem()).unwrap();
             assert_eq!(files.load_replacement().is_ok(), is_usable, "{name} for {usages:?}");
         }
+    }
+
+    #[test]
+    fn reports_a_certificate_in_place_of_the_key() {
+        let directory = tempfile::tempdir().unwrap();
+        create_credentials(&directory.path().join("credentials")).unwrap();
+        let key_path = directory.path().join("credentials").join(AUTHORITY_FILE);
+        let certificate_path = key_path.clone();
+        let files = TlsFiles { certificate_path, key_path, authority_path: None, is_mutual: false };
+        let error = files.load_replacement().err().unwrap().to_string();
+        assert!(
+            error.ends_with("ca.pem: the file holds no unencrypted PEM private key"),
+            "{error}"
+        );
     }
 
     #[test]

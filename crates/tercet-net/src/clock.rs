@@ -7,6 +7,11 @@ pub fn read_monotonic_ns() -> u64 {
     read_clock_ns(ClockId::Boottime)
 }
 
+/// The CPU time that the calling thread has used, in nanoseconds.
+pub fn read_thread_cpu_ns() -> u64 {
+    read_clock_ns(ClockId::ThreadCPUTime)
+}
+
 /// Milliseconds since the Unix epoch.
 pub fn read_wall_clock_ms() -> u64 {
     read_clock_ns(ClockId::Realtime) / 1_000_000

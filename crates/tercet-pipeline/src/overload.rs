@@ -2,8 +2,8 @@
 //!
 //! A long queue alone proves nothing: a bulk load has one too, and its client wants every reply. So a
 //! loop sheds only after clients have closed connections whose requests it was too busy to serve. That
-//! also shows their timeout, and a request that has queued for most of it is then refused. Refusing any
-//! earlier would only make the clients send more (journal/load-shedding.md).
+//! also shows their timeout. Each request then waits for almost all of it, whether it is executed or
+//! refused, because an earlier reply only makes its client send more (journal/load-shedding.md).
 
 use std::collections::BinaryHeap;
 use std::time::Duration;
@@ -23,14 +23,18 @@ const WINDOW_DURATION: Duration = Duration::from_millis(200);
 const MIN_ABANDONED_COUNT: usize = 4;
 /// One in this many of a window's reads must be abandoned.
 const MAX_READS_PER_ABANDONMENT: usize = 100;
-/// The rest of the clients' timeout is left for the execution, the commit and the reply.
-const DEFERRAL_SHARE_OF_TIMEOUT: f64 = 0.5;
-/// A refusal only has to arrive in time, and until then its connection sends nothing else.
-const QUEUE_SHARE_OF_TIMEOUT: f64 = 0.8;
-const LATE_SHARE_OF_TIMEOUT: f64 = 0.92;
-/// Refusing and closing connections takes at most this fraction of a busy loop's time.
-const SHEDDING_SHARE_DIVISOR: u32 = 8;
+/// The rest of the clients' timeout is left for the network and for delays of the loop.
+const REPLY_SHARE_OF_TIMEOUT: f64 = 0.93;
+const LATE_SHARE_OF_TIMEOUT: f64 = 0.98;
+/// The estimate of the service time falls by this much for each shorter sample, and rises by nine times
+/// as much for a longer one. It thus follows the 90th percentile.
+const SERVICE_TIME_STEP: Duration = Duration::from_micros(100);
+/// Refusing and closing connections takes at most this fraction of a busy loop's time. A client that
+/// gets no refusal reconnects, which costs five times as much.
+const SHEDDING_SHARE_DIVISOR: u32 = 3;
 const MAX_SHEDDING_DEBT: Duration = Duration::from_millis(2);
+/// A write that waits for other commits should have its own by then. Their rate varies more than a loop's.
+const WRITE_SHARE_OF_TIMEOUT: f64 = 0.8;
 /// A congested replica set has as many uncommitted writes as it commits in this time.
 const CONGESTED_COMMIT_DURATION: Duration = Duration::from_millis(100);
 /// The overload has ended after this long without a shed request.
@@ -79,11 +83,13 @@ struct Episode {
     shed_time: Time,
     /// The time that shedding has taken beyond its share.
     shedding_debt: Duration,
+    /// The time from a request's start to its reply.
+    service_time: Duration,
 }
 
 impl Episode {
     fn get_max_queue_delay(&self) -> Duration {
-        self.client_timeout.mul_f64(QUEUE_SHARE_OF_TIMEOUT)
+        self.client_timeout.mul_f64(REPLY_SHARE_OF_TIMEOUT)
     }
 
     fn is_active(&self, now: Time) -> bool {
@@ -127,14 +133,32 @@ impl LoadShedder {
         self.episode.map(|episode| episode.client_timeout)
     }
 
-    /// Whether input that has been ready since `ready_time` must give way to newer input.
+    /// Whether clients have given up, or requests wait for so long that they may soon do so.
+    #[inline]
+    pub fn is_overloaded(&self) -> bool {
+        self.episode.is_some() || self.round_time < self.long_queue_end
+    }
+
+    /// Call when a request that started `service_time` ago has had its reply.
+    pub fn record_service_time(&mut self, service_time: Duration) {
+        let Some(episode) = &mut self.episode else { return };
+        episode.service_time = match service_time > episode.service_time {
+            true => (episode.service_time + 9 * SERVICE_TIME_STEP).min(episode.client_timeout / 2),
+            false => episode.service_time.saturating_sub(SERVICE_TIME_STEP),
+        };
+    }
+
+    /// Whether the execution of input that has been ready since `ready_time` would end too late.
     pub fn must_defer(&self, ready_time: Time) -> bool {
-        self.has_waited(ready_time, DEFERRAL_SHARE_OF_TIMEOUT)
+        let waiting_time = self.round_time.duration_since(ready_time);
+        self.episode.is_some_and(|episode| {
+            waiting_time + episode.service_time >= episode.get_max_queue_delay()
+        })
     }
 
     /// Whether deferred input has waited so long that [`Self::admit_input`] will shed it.
     pub fn must_refuse(&self, ready_time: Time) -> bool {
-        self.has_waited(ready_time, QUEUE_SHARE_OF_TIMEOUT)
+        self.has_waited(ready_time, REPLY_SHARE_OF_TIMEOUT)
     }
 
     /// Whether the client would close its connection before a refusal arrives.
@@ -156,6 +180,13 @@ impl LoadShedder {
         if let Some(episode) = &mut self.episode {
             episode.shedding_debt += duration;
         }
+    }
+
+    /// An underestimate of a request's age would also be one of its client's timeout.
+    #[inline]
+    pub fn estimate_send_time(&self, input: QueuedInput) -> Time {
+        let receive_time = self.round_time.0.saturating_sub(input.queue_delay.as_nanos() as u64);
+        if input.is_closed { input.output_time } else { input.output_time.max(Time(receive_time)) }
     }
 
     /// Call for each read that returns input.
@@ -186,7 +217,6 @@ impl LoadShedder {
             self.long_queue_end = now + WINDOW_DURATION;
         }
         if input.is_closed && now < self.long_queue_end {
-            self.record_abandonment(input.output_time);
             delay = delay.max(max_delay.min(busy_duration));
         }
         let Some(episode) = &mut self.episode else { return false };
@@ -197,22 +227,23 @@ impl LoadShedder {
         must_shed
     }
 
-    /// Whether to refuse a write that has waited so long for the commits of other writes.
+    /// Whether to refuse a write of this age, which still waits for the commits of other writes.
     pub fn must_refuse_write(&mut self, waiting_time: Duration) -> bool {
         let now = self.round_time;
         let Some(episode) = &mut self.episode else { return false };
-        let timeout = episode.get_max_queue_delay().saturating_sub(CONGESTED_COMMIT_DURATION);
+        let timeout = (episode.client_timeout.mul_f64(WRITE_SHARE_OF_TIMEOUT))
+            .saturating_sub(CONGESTED_COMMIT_DURATION);
         let must_shed = episode.is_active(now) && waiting_time >= timeout.max(MAX_SEGMENT_GAP);
         episode.shed_time = if must_shed { now } else { episode.shed_time };
         must_shed
     }
 
     /// Call if a client closes its connection before the reply to a request that it sent no earlier than
-    /// `send_time`.
+    /// `send_time`. An end of input that arrives with its request is a half-close, and no timeout.
     #[cold]
     pub fn record_abandonment(&mut self, send_time: Time) {
         // A request that may have waited for a stall says nothing. After a sleep, none is older.
-        if send_time >= self.busy_time || !self.has_stalled {
+        if send_time > self.busy_time || !self.has_stalled {
             self.record_client_timeout(
                 self.round_time.duration_since(send_time.max(self.busy_time)),
             );
@@ -238,6 +269,7 @@ impl LoadShedder {
                 client_timeout,
                 shed_time,
                 shedding_debt: Duration::ZERO,
+                service_time: client_timeout / 8,
             });
             (episode.client_timeout, episode.shed_time) =
                 (episode.client_timeout.min(client_timeout), shed_time);
@@ -314,8 +346,13 @@ mod tests {
             QueuedInput { queue_delay, output_time, is_whole_backlog: true, is_closed }
         }
 
+        /// If `is_closed`, the client has just given up.
         fn read_input(&mut self, delay_ms: u32, is_closed: bool) -> Admission {
-            self.shedder.admit_input(self.make_input(delay_ms, is_closed))
+            let input = self.make_input(delay_ms, is_closed);
+            if is_closed {
+                self.shedder.record_abandonment(input.output_time);
+            }
+            self.shedder.admit_input(input)
         }
 
         /// Its clients have a timeout of 250 ms.
@@ -342,33 +379,50 @@ mod tests {
     fn requests_are_shed_from_most_of_the_clients_timeout() {
         let mut event_loop = EventLoop::new_overloaded();
         for (delay_ms, is_closed, expected) in
-            [(199, false, Complete), (200, false, Refuse), (260, true, Discard)]
+            [(232, false, Complete), (233, false, Refuse), (260, true, Discard)]
         {
             assert_eq!(event_loop.read_input(delay_ms, is_closed), expected, "{delay_ms} ms");
         }
         let refusals = [99, 100].map(|ms| event_loop.shedder.must_refuse_write(ms * MILLISECOND));
         assert_eq!(refusals, [false, true]);
         event_loop.read_input(100, true);
-        assert_eq!(event_loop.read_input(199, false), Complete, "one client is an outlier");
+        assert_eq!(event_loop.read_input(232, false), Complete, "one client is an outlier");
         (0..3).for_each(|_| _ = event_loop.read_input(100, true));
-        assert_eq!(event_loop.read_input(80, false), Refuse);
+        assert_eq!(event_loop.read_input(94, false), Refuse);
     }
 
     #[test]
-    fn input_is_deferred_before_it_is_refused_and_shedding_gets_an_eighth_of_the_time() {
+    fn input_is_deferred_before_it_is_refused_and_shedding_gets_a_third_of_the_time() {
         let mut event_loop = EventLoop::new_overloaded();
         let (ready_time, mut shed_count) = (event_loop.now, 0);
         for elapsed_ms in 1..=600 {
             event_loop.run_rounds(1, false);
             let shedder = &mut event_loop.shedder;
-            assert_eq!(shedder.must_defer(ready_time), elapsed_ms >= 125);
-            assert_eq!(shedder.must_refuse(ready_time), elapsed_ms >= 200);
+            assert_eq!(shedder.must_defer(ready_time), elapsed_ms >= 202);
+            assert_eq!(shedder.must_refuse(ready_time), elapsed_ms >= 233);
             while shedder.has_time_for_shedding() {
                 shedder.charge_shedding(MILLISECOND);
                 shed_count += 1;
             }
         }
-        assert!((75..=77).contains(&shed_count), "{shed_count}");
+        assert!((200..=202).contains(&shed_count), "{shed_count}");
+    }
+
+    #[test]
+    fn input_is_deferred_once_a_tenth_of_the_executions_would_end_too_late() {
+        // One request in twenty blocks for long.
+        for (service_ms, expected_ms) in [(2, 230), (60, 172), (400, 107)] {
+            let mut event_loop = EventLoop::new_overloaded();
+            for index in 0..2000 {
+                let sample_ms = if index % 20 == 0 { 5000 } else { service_ms };
+                event_loop.shedder.record_service_time(sample_ms * MILLISECOND);
+            }
+            let ready_time = event_loop.now;
+            event_loop.run_rounds(expected_ms - 2, false);
+            assert!(!event_loop.shedder.must_defer(ready_time), "{service_ms} ms");
+            event_loop.run_rounds(4, false);
+            assert!(event_loop.shedder.must_defer(ready_time), "{service_ms} ms");
+        }
     }
 
     #[test]
@@ -404,6 +458,16 @@ mod tests {
     }
 
     #[test]
+    fn clients_that_half_close_with_their_request_start_no_shedding() {
+        let mut event_loop = EventLoop::new();
+        event_loop.run_rounds(1000, false);
+        let input = event_loop.make_input(300, true);
+        for _ in 0..100 {
+            assert_eq!(event_loop.shedder.admit_input(input), Execute);
+        }
+    }
+
+    #[test]
     fn few_abandoned_requests_among_many_start_no_shedding() {
         let mut event_loop = EventLoop::new();
         event_loop.run_rounds(300, false);
@@ -419,8 +483,8 @@ mod tests {
         event_loop.pause(400);
         assert_eq!(event_loop.read_input(400, false), Execute);
         assert!(!event_loop.shedder.must_refuse_write(400 * MILLISECOND));
-        event_loop.run_rounds(200, false);
-        assert_eq!(event_loop.read_input(200, false), Refuse);
+        event_loop.run_rounds(240, false);
+        assert_eq!(event_loop.read_input(240, false), Refuse);
         event_loop.run_rounds(10_200, false);
         assert_eq!(event_loop.read_input(1000, false), Execute);
     }

@@ -15,6 +15,8 @@ pub struct RequestHistory {
     /// It is a read between WATCH and MULTI. After a redirect, the library would send the transaction to
     /// the new owner, where it has no WATCH.
     pub(crate) follows_watch: bool,
+    /// It may write, and its client can send later writes to another node while its reply is pending.
+    pub(crate) may_be_overtaken: bool,
 }
 
 /// What the choice of an error depends on, besides its cause and the library.
@@ -129,6 +131,7 @@ impl PipelineState {
         RequestHistory {
             preceding_write: self.get_preceding_write(profile),
             follows_watch: self.follows_watch,
+            may_be_overtaken: self.may_be_overtaken,
         }
     }
 

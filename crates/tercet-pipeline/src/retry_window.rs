@@ -478,6 +478,21 @@ mod tests {
     }
 
     #[test]
+    fn second_takeover_keeps_the_first_slot_within_the_outage_limit() {
+        let retry = FailoverRetry { duration: SCATTERED.duration_after_silence, ..SCATTERED };
+        let [first, second] = [100, 6100].map(make_takeover);
+        // A pair of writes every 200 ms looks like a busy client that stalls.
+        let writes = (2000..20_000).step_by(200).flat_map(|time| {
+            [(if time == 6800 { second } else { first }, time), (first, time + 5)]
+        });
+        let last_refusal_ms = *collect_refused_times(retry, 0, writes).last().unwrap();
+        tercet_testkit::expect_known_failure(match last_refusal_ms - 100 {
+            ..=10_000 => Ok(()),
+            duration_ms => Err(format!("the first slot was refused for {duration_ms} ms")),
+        });
+    }
+
+    #[test]
     fn outage_without_a_new_owner_opens_no_later_window() {
         let recovery = SlotRecovery { outage_end: Some(make_time(100)), ..Default::default() };
         let writes = [1099, 1300, 2098, 2099].map(|time| (recovery, time));

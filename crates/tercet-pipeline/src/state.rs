@@ -46,6 +46,8 @@ pub struct PipelineState {
     pub(crate) forwarded_behaviour: Option<OwnerBehaviour>,
     /// See [`RequestHistory`](crate::RequestHistory).
     pub(crate) follows_watch: bool,
+    /// The same.
+    pub(crate) may_be_overtaken: bool,
     /// The time of the latest input.
     pub(crate) arrival: Time,
     handoff_holds: HandoffHolds,
@@ -67,6 +69,7 @@ impl PipelineState {
             retry_window: Cell::new(RetryWindow::new(connection_time)),
             forwarded_behaviour: None,
             follows_watch: false,
+            may_be_overtaken: false,
             arrival: connection_time,
             handoff_holds: HandoffHolds::default(),
             replay: Replay::default(),
@@ -107,6 +110,7 @@ impl PipelineState {
         spec: &CommandSpec,
         slot: Option<Slot>,
     ) -> CommandResult {
+        self.may_be_overtaken = host.get_profile().leaves_silent_node && !spec.is_pure_read();
         if let Some(slot) = slot {
             self.executed_writes.record_request(slot);
             self.follows_watch =
@@ -320,8 +324,9 @@ impl PipelineState {
             Outcome::Completed => {}
             Outcome::Refused(cause) => {
                 self.refuse(host, scope, cause, now);
-                if let (Some(SlotScope::One(slot)), true, Refusal::NotResident) =
-                    (scope, may_write, cause)
+                // The node that has forwarded a read refuses the writes behind it.
+                if let (Some(SlotScope::One(slot)), Refusal::NotResident) = (scope, cause)
+                    && (may_write || self.forwarded_behaviour.is_some())
                 {
                     self.record_unloaded_write(host, slot);
                 }
@@ -353,8 +358,10 @@ impl PipelineState {
             if host.get_profile().needs_held_redirects() {
                 self.executed_writes.record_later_write();
             }
+            // Requests that took different ways to the owner could overtake each other.
+            let redirect = self.refusals.find_redirect(slot).filter(|_| cause.is_redirect());
             let request = RefusedRequest { may_write, ..Default::default() };
-            return self.choose_reply(host, cause, request, now);
+            return self.choose_reply(host, redirect.as_ref().unwrap_or(cause), request, now);
         }
         if may_write {
             self.record_write(slot);

@@ -25,12 +25,14 @@ impl Dialect {
 pub struct ValueFormat {
     pub dialect: Dialect,
     pub suffix: ListpackSuffix,
+    /// Whether a stream keeps the state of `XADD IDMP`, which only Redis 8.6 or later reads.
+    pub has_producers: bool,
 }
 
 impl From<Dialect> for ValueFormat {
     /// Every release of Tercet reads the long suffix.
     fn from(dialect: Dialect) -> Self {
-        Self { dialect, suffix: ListpackSuffix::Long }
+        Self { dialect, suffix: ListpackSuffix::Long, has_producers: dialect == Dialect::Redis }
     }
 }
 
@@ -46,13 +48,18 @@ impl RdbValue<'_> {
         // Most values fit, which saves several reallocations.
         let mut encoder = Encoder { output: Vec::with_capacity(1024) };
         encoder.write_value(self, format);
-        encoder.finish_payload(self.get_min_version(format.dialect))
+        encoder.finish_payload(self.get_min_version(format))
     }
 
-    pub(crate) fn get_min_version(&self, dialect: Dialect) -> u16 {
+    pub(crate) fn get_min_version(&self, format: ValueFormat) -> u16 {
         match self {
             Self::Hash(fields) if fields.iter().any(|field| field.deadline_ms.is_some()) => {
-                dialect.get_version()
+                format.dialect.get_version()
+            }
+            Self::Stream(stream)
+                if format.has_producers && stream.get_deduplication().is_some() =>
+            {
+                format::PRODUCERS_VERSION
             }
             _ => PORTABLE_VERSION,
         }
@@ -109,11 +116,7 @@ impl Encoder {
         elements.iter().for_each(|element| write_element(self, element));
     }
 
-    pub(crate) fn write_value(
-        &mut self,
-        value: &RdbValue,
-        ValueFormat { dialect, suffix }: ValueFormat,
-    ) {
+    pub(crate) fn write_value(&mut self, value: &RdbValue, value_format: ValueFormat) {
         match value {
             RdbValue::String(bytes) => {
                 self.output.push(format::STRING);
@@ -136,7 +139,7 @@ impl Encoder {
                 })
             }
             RdbValue::Hash(fields)
-                if value.get_min_version(dialect) == Dialect::Valkey.get_version() =>
+                if value.get_min_version(value_format) == Dialect::Valkey.get_version() =>
             {
                 self.write_collection(
                     format::VALKEY_HASH_WITH_DEADLINES,
@@ -149,7 +152,7 @@ impl Encoder {
                 )
             }
             RdbValue::Hash(fields) => self.write_hash(fields),
-            RdbValue::Stream(stream) => self.write_stream(stream, suffix),
+            RdbValue::Stream(stream) => self.write_stream(stream, value_format),
             RdbValue::Json(document) => self.write_json(document),
         }
     }

@@ -30,7 +30,7 @@ impl EncodedEntries {
         self.encoder.output.push(typed_value.output[0]);
         self.encoder.write_string(key);
         self.encoder.output.extend(&typed_value.output[1..]);
-        self.version = self.version.max(value.get_min_version(self.format.dialect));
+        self.version = self.version.max(value.get_min_version(self.format));
     }
 
     pub fn add_library(&mut self, code: &[u8]) {

@@ -42,6 +42,8 @@ pub(crate) const END_OF_FILE: u8 = 0xff;
 
 /// The last version that Redis and Valkey share.
 pub const PORTABLE_VERSION: u16 = 11;
+/// The version of Redis 8.6, which added [`STREAM_WITH_PRODUCERS`].
+pub(crate) const PRODUCERS_VERSION: u16 = 13;
 
 pub(crate) const CHECKSUM_ALGORITHM: crc_fast::CrcAlgorithm = crc_fast::CrcAlgorithm::Crc64Redis;
 

@@ -1,4 +1,4 @@
-//! Streams: listpack nodes of entries, then counters, then consumer groups.
+//! Streams: listpack nodes of entries, then counters, then consumer groups, then producers.
 //!
 //! A node holds its live and deleted entry counts, its shared field names and a zero. Each entry is
 //! flags, its ID relative to the node's, its fields or only its values, and its element count.
@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 use std::io::Read;
 
 use tercet_data::stream::{
-    ConsumerActivity, ConsumerGroup, Delivery, GroupPosition, Stream, StreamDelta, StreamEntry,
-    StreamId, StreamMetadata, encode_items,
+    ConsumerActivity, ConsumerGroup, Deduplication, DeduplicationLimits, Delivery, GroupPosition,
+    MessageCounts, Stream, StreamDelta, StreamEntry, StreamId, StreamMetadata, encode_items,
 };
 
 use crate::decoder::Decoder;
 use crate::encoder::Encoder;
 use crate::packed::{ListpackBuilder, decode_listpack, parse_number};
-use crate::{Bytes, ListpackSuffix, RdbError, Result, format};
+use crate::{Bytes, ListpackSuffix, RdbError, Result, ValueFormat, format};
 
 const DELETED_FLAG: u64 = 1;
 const SHARED_NAMES_FLAG: u64 = 2;
@@ -127,7 +127,7 @@ impl<R: Read> Decoder<R> {
         apply_delta(&mut stream, StreamDelta::SetMetadata(metadata))?;
         self.read_sequence(|decoder| decoder.read_group(&mut stream, type_byte))?;
         if type_byte >= format::STREAM_WITH_PRODUCERS {
-            self.skip_producers()?;
+            self.read_producers(&mut stream)?;
         }
         Ok(stream)
     }
@@ -190,16 +190,30 @@ impl<R: Read> Decoder<R> {
         if deliveries.is_empty() { Ok(()) } else { Err(INVALID_STREAM) }
     }
 
-    /// Skips the deduplication state of Redis 8's `XADD IDMP`, which Tercet does not have.
-    fn skip_producers(&mut self) -> Result<()> {
-        self.skip_lengths(2)?;
-        for _ in 0..self.read_length()? {
-            self.read_string()?;
-            self.read_sequence(|decoder| {
-                decoder.read_string().and_then(|_| decoder.skip_lengths(2))
-            })?;
+    /// Redis writes this part for every stream, so one that has never used it gets no state.
+    fn read_producers(&mut self, stream: &mut Stream) -> Result<()> {
+        let limits = DeduplicationLimits {
+            duration_seconds: self.read_length()?,
+            max_message_count: self.read_length()?,
+        };
+        if limits != DeduplicationLimits::default() {
+            apply_delta(stream, StreamDelta::SetDeduplicationLimits(limits))?;
         }
-        self.skip_lengths(2)
+        self.read_sequence(|decoder| {
+            let producer = &decoder.read_string()?;
+            decoder.read_sequence(|decoder| {
+                let (message, id) = (&decoder.read_string()?, decoder.read_id()?);
+                apply_delta(stream, StreamDelta::RecordMessage { producer, message, id })
+            })
+        })?;
+        let counts = MessageCounts {
+            recorded_count: self.read_length()?,
+            duplicate_count: self.read_length()?,
+        };
+        if counts != MessageCounts::default() {
+            apply_delta(stream, StreamDelta::SetMessageCounts(counts))?;
+        }
+        Ok(())
     }
 }
 
@@ -238,14 +252,18 @@ impl Encoder {
         self.write_length(id.sequence);
     }
 
-    pub(crate) fn write_stream(&mut self, stream: &Stream, suffix: ListpackSuffix) {
-        self.output.push(format::STREAM_WITH_ACTIVE_TIMES);
+    pub(crate) fn write_stream(&mut self, stream: &Stream, value_format: ValueFormat) {
+        let deduplication = stream.get_deduplication().filter(|_| value_format.has_producers);
+        self.output.push(match deduplication {
+            Some(_) => format::STREAM_WITH_PRODUCERS,
+            None => format::STREAM_WITH_ACTIVE_TIMES,
+        });
         self.write_length(stream.iter_chunk_bounds().len() as u64);
         let mut entries = stream.iter_from(StreamId::MIN);
         for (entry_count, _) in stream.iter_chunk_bounds() {
             let entries: Vec<_> = entries.by_ref().take(entry_count).collect();
             self.write_string(&u128::from(entries[0].id).to_be_bytes());
-            self.write_string(&encode_node(&entries, suffix));
+            self.write_string(&encode_node(&entries, value_format.suffix));
         }
         let metadata = stream.get_metadata();
         self.write_length(stream.len() as u64);
@@ -254,13 +272,36 @@ impl Encoder {
             .for_each(|id| self.write_id(id));
         self.write_length(metadata.added_count);
         self.write_length(stream.get_groups().len() as u64);
-        stream.get_groups().iter().for_each(|(name, group)| self.write_group(name, group));
+        stream
+            .get_groups()
+            .iter()
+            .for_each(|(name, group)| self.write_group(name, group, metadata.added_count));
+        if let Some(state) = deduplication {
+            self.write_producers(state);
+        }
     }
 
-    fn write_group(&mut self, name: &[u8], group: &ConsumerGroup) {
+    fn write_producers(&mut self, state: &Deduplication) {
+        self.write_length(state.get_limits().duration_seconds);
+        self.write_length(state.get_limits().max_message_count);
+        self.write_length(state.get_producers().len() as u64);
+        for (name, producer) in state.get_producers() {
+            self.write_string(name);
+            self.write_length(producer.iter_messages().len() as u64);
+            for (message, id) in producer.iter_messages() {
+                self.write_string(message);
+                self.write_id(id);
+            }
+        }
+        self.write_length(state.counts.recorded_count);
+        self.write_length(state.counts.duplicate_count);
+    }
+
+    fn write_group(&mut self, name: &[u8], group: &ConsumerGroup, added_count: u64) {
         self.write_string(name);
         self.write_id(group.position.last_delivered_id);
-        self.write_length(group.position.read_count.unwrap_or(u64::MAX));
+        // Redis 8.10 refuses a higher count, which earlier releases have stored.
+        self.write_length(group.position.read_count.min(Some(added_count)).unwrap_or(u64::MAX));
         self.write_length(group.pending_entries.len() as u64);
         for (&id, entry) in &group.pending_entries {
             self.output.extend(u128::from(id).to_be_bytes());

@@ -173,6 +173,11 @@ impl Follower {
         self.has_reached_log_end.store(true, Relaxed);
     }
 
+    /// Call it if the replica that has reported the log's end may have lagged.
+    pub(crate) fn clear_log_end(&self) {
+        self.has_reached_log_end.store(false, Relaxed);
+    }
+
     pub(crate) fn has_reached_log_end(&self) -> bool {
         self.has_reached_log_end.load(Relaxed)
     }

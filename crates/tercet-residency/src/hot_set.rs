@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use tercet_data::KeyUse;
-use tercet_log::Slot;
 use tercet_log::message::HotKeyList;
+use tercet_log::{Epoch, Slot};
+
+use crate::selection::get_size_class;
 
 /// A key that has been idle for longer is cold, however much memory there is.
 const MAX_IDLE_SECONDS: u64 = 300;
@@ -106,12 +108,15 @@ impl HotSetBuilder {
     pub fn finish(mut self, max_bytes: u64) -> BTreeMap<Slot, HotKeyList> {
         self.retain_hottest(max_bytes);
         let build_list = |candidates: &[Candidate]| {
-            let mut hash_prefixes = Vec::from_iter(candidates.iter().map(|key| key.hash_prefix));
-            hash_prefixes.sort_unstable();
-            hash_prefixes.dedup();
+            let describe = |key: &Candidate| (key.hash_prefix, get_size_class(key.memory_bytes));
+            let mut keys = Vec::from_iter(candidates.iter().map(describe));
+            keys.sort_unstable();
+            keys.dedup_by_key(|key| key.0);
+            let (hash_prefixes, size_classes) = keys.into_iter().unzip();
             let memory_bytes = candidates.iter().map(|key| u64::from(key.memory_bytes)).sum();
             let slot = candidates[0].slot;
-            (slot, HotKeyList { slot, memory_bytes, hash_prefixes, ..HotKeyList::default() })
+            let epoch = Epoch::default();
+            (slot, HotKeyList { slot, epoch, memory_bytes, hash_prefixes, size_classes })
         };
         self.candidates.chunk_by(|left, right| left.slot == right.slot).map(build_list).collect()
     }

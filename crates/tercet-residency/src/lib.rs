@@ -23,6 +23,7 @@ mod memory;
 mod pacer;
 mod read_index;
 mod scheduler;
+mod selection;
 mod slot_array;
 
 pub use fetcher::{Confirmation, FetchError, Fetched, Fetcher, FetcherOutput, ReplicaDistance};
@@ -32,6 +33,6 @@ pub use load::{Host, ItemStream, Load, Outcome, StreamRequest, acquire_ticket, r
 pub use memory::MemoryStatus;
 pub use pacer::{LatencySample, Pacer, Priority};
 pub use read_index::{
-    IndexClient, IndexOutput, IndexUnavailable, Peer, ProbedIndex, Progress, SlotRoutes,
+    IndexClient, IndexHost, IndexOutput, IndexUnavailable, Peer, ProbedIndex, Progress,
 };
 pub use scheduler::{LoadStatus, SchedulerConfig};

@@ -11,6 +11,8 @@ use tercet_log::message::READ_RESPONSE_BYTES;
 
 /// Rates are in bytes per second. This one is just high enough for every load to finish.
 const MIN_RATE: f64 = 16e6;
+/// Three cloud volumes supply more than this, so the storage nodes then set the pace.
+const MIN_OVERLOAD_RATE: f64 = 256e6;
 /// Each sample multiplies the rate by the tolerated latency over the measured one, to this power.
 /// The steps are thus small near the link's capacity, where an overshoot builds a queue.
 const GAIN: f64 = 1.5;
@@ -60,6 +62,8 @@ pub struct LatencySample {
     pub commit: Option<Duration>,
     pub fetch: Option<Duration>,
     pub lease_renewal: Option<Duration>,
+    /// The node lacks most of its hot keys, and storage has refused their fetches. Only loading ends that.
+    pub is_overloaded: bool,
 }
 
 /// A latency's recent values while loading was idle or at its minimum.
@@ -235,6 +239,9 @@ impl Pacer {
             Some(_) if self.min_rate_sample_count < PROBE_SAMPLE_COUNT => MIN_RATE,
             _ => self.suspended_rate.take().unwrap_or(rate).max(MIN_RATE),
         };
+        if sample.is_overloaded {
+            self.background.rate = self.background.rate.max(MIN_OVERLOAD_RATE);
+        }
         if achieved_rate > 0.0 {
             tracing::debug!(?sample, achieved_rate, rate, factor, "adapted the load rate");
         }
@@ -335,10 +342,25 @@ mod tests {
                     let factor = 1.0 + random.random_range(-max_deviation..=max_deviation);
                     Some(Duration::from_millis(mean_ms).mul_f64(factor))
                 });
-                pacer.adapt_rate(now, LatencySample { commit, fetch, lease_renewal });
+                let sample = LatencySample { commit, fetch, lease_renewal, is_overloaded: false };
+                pacer.adapt_rate(now, sample);
             }
         }
         total_bytes as f64 / 60.0
+    }
+
+    #[test]
+    fn slow_fetches_do_not_lower_the_rate_of_a_cold_node_whose_fetches_are_refused() {
+        let rates = [false, true].map(|is_overloaded| {
+            let mut pacer = Pacer::new(u64::MAX, u64::MAX, Time(0));
+            for (step, fetch_ms) in (1..).zip([1, 20, 20, 20]) {
+                let fetch = Some(Duration::from_millis(fetch_ms));
+                let sample = LatencySample { fetch, is_overloaded, ..Default::default() };
+                pacer.adapt_rate(Time(0) + STEP * 100 * step, sample);
+            }
+            pacer.background.rate
+        });
+        assert_eq!(rates, [MIN_RATE, MIN_OVERLOAD_RATE]);
     }
 
     #[test]

@@ -204,10 +204,17 @@ const MUTATIONS: &[Mutation] = &[
         replacement: "true",
     },
     Mutation {
-        name: "read index: pull of the owner's epoch",
+        name: "read index: pulled records up to the index",
         scenario: None,
-        path: "tercet-storage/src/node/follow.rs",
-        original: "replica.admit_read(target).is_ok()",
+        path: "tercet-residency/src/read_index/tails.rs",
+        original: "..=position.lsn",
+        replacement: "..",
+    },
+    Mutation {
+        name: "read index: the follower's clock check",
+        scenario: None,
+        path: "tercet-residency/src/read_index/mod.rs",
+        original: "host.is_within_lease(start, answer.probe_time)",
         replacement: "true",
     },
 ];

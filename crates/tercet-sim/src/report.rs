@@ -38,6 +38,7 @@ define_statistics!(
     keys_read_at_followers,
     pulled_records,
     passed_read_indexes,
+    indexes_confirmed_by_followers,
     held_messages,
     misdated_epochs,
     loads,

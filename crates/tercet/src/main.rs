@@ -17,13 +17,14 @@ use rustix::process::{
 };
 use tercet_controller::admin;
 use tercet_net::exit::start_exit_timer;
+use tercet_wire::ClusterVersion;
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// A durable, Redis Cluster-compatible store
 #[derive(Debug, clap::Parser)]
-#[command(name = "tercet", version, max_term_width = 100)]
+#[command(name = "tercet", version = format_version(), max_term_width = 100)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -88,6 +89,11 @@ enum Command {
     RemoveReader(tercet_changes::RemoveReaderArgs),
     /// Create the certificates and password that a cluster needs beyond loopback
     CreateCredentials(tercet_net::CreateCredentialsArgs),
+}
+
+fn format_version() -> String {
+    let (min, max) = (ClusterVersion::MIN, ClusterVersion::MAX);
+    format!("{} (cluster versions {min} to {max})", env!("CARGO_PKG_VERSION"))
 }
 
 fn main() -> ExitCode {

@@ -41,7 +41,7 @@ pub struct RestoreArgs {
     #[command(flatten)]
     selection: SelectionArgs,
 
-    /// Restore the state at this UTC time, such as 2027-01-08T12:30:00.250Z [default: the latest]
+    /// Restore the state at this time, such as 2027-01-08T12:30:00.250Z [default: the latest]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     time: Option<u64>,
 
@@ -104,8 +104,8 @@ pub fn run_restore(args: RestoreArgs, convert_value: ConvertValue) -> Result<()>
         let selection = args.selection.select_time(args.time);
         let backup = Arc::new(Backup::find(&location, &selection).await?);
         let (network, controller) = connect_to_cluster(&args.network).await?;
-        let client =
-            ClusterClient::new(controller.clone(), Connector::new(&args.client, &network)?);
+        let connector = Connector::new(&args.client, &network)?.with_bulk_pacing();
+        let client = ClusterClient::new(controller.clone(), connector);
         let source = Source::new(network, controller);
         // This can delete the loader's user, so it comes last.
         let metadata_restore = restore_metadata(&source, &backup, &args, convert_value);

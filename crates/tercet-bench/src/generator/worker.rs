@@ -89,6 +89,10 @@ impl<'a, W: Workload> Worker<'a, W> {
                 .into_iter()
                 .map(|source| vec!["SCRIPT".into(), "LOAD".into(), source]),
         );
+        if W::IS_BULK_LOAD {
+            handshake
+                .push(["CLIENT", "SETINFO", "LIB-NAME", "tercet-loader"].map(String::from).into());
+        }
         handshake.extend([vec!["PING".into()], vec!["READONLY".into()]]);
         Ok(Self {
             shared,

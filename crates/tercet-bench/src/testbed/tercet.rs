@@ -120,8 +120,8 @@ impl TercetCluster {
     fn install_proxy(&mut self, config: &TercetConfig) -> anyhow::Result<()> {
         let storage_nodes = self.cluster.find_nodes(Role::Storage);
         // A compute node at peak load occupies a third of a thread.
-        let thread_count =
-            storage_nodes.len().min(self.cluster.find_nodes(Role::Compute).len().div_ceil(2));
+        let compute_nodes = self.cluster.find_nodes(Role::Compute);
+        let mut thread_count = storage_nodes.len().min(compute_nodes.len().div_ceil(2));
         let mut listeners = Vec::new();
         // A compute node's advertised address is the clients', who are not delayed.
         for index in [storage_nodes, self.cluster.find_nodes(Role::Controller)].concat() {
@@ -131,14 +131,17 @@ impl TercetCluster {
             node.set_flag("--advertise", &address);
             listeners.push((address, index));
         }
-        // Replica reads wait for the owner's bus port.
+        // Replica reads wait for the owner's bus port, and double the number of messages.
         if !config.zone_round_trip.is_zero() && self.cluster.has_variable("TERCET_READ_REPLICAS") {
-            for index in self.cluster.find_nodes(Role::Compute) {
+            thread_count *= 2;
+            for index in compute_nodes {
                 let node = self.cluster.node_mut(index);
                 let address = node.get_flag("--bus-listen").context("no --bus-listen")?.to_owned();
                 node.set_flag("--bus-listen", address.replace(PUBLIC_HOST, PRIVATE_HOST));
                 listeners.push((address, index));
             }
+            // The threads take turns, so the busy listeners must be adjacent.
+            listeners.sort_by_key(|&(_, index)| self.cluster.node(index).role == Role::Controller);
         }
         let proxy_config = ProxyConfig {
             listeners,

@@ -53,6 +53,9 @@ impl Routing {
 pub trait Workload: Sync {
     type Operation: Send + std::fmt::Debug;
 
+    /// Whether Tercet may slow it down to the slowest replica, as it does an import.
+    const IS_BULK_LOAD: bool = false;
+
     /// Returns the Lua scripts that each connection loads.
     fn get_scripts(&self) -> Vec<String> {
         Vec::new()

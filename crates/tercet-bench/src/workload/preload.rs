@@ -55,6 +55,8 @@ const MAX_INCOMPLETE_COUNT: u64 = 200_000;
 impl<D: DataSet> Workload for Preload<'_, D> {
     type Operation = u64;
 
+    const IS_BULK_LOAD: bool = true;
+
     fn generate(&self, _: &mut SmallRng) -> Option<(u64, Routing)> {
         let failure_limit = self.completed_count.load(Ordering::Relaxed) + MAX_INCOMPLETE_COUNT;
         require(self.generated_count.load(Ordering::Relaxed) < failure_limit)?;

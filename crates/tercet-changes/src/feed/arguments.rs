@@ -30,7 +30,7 @@ pub struct ChangesArgs {
     #[arg(long)]
     pub(super) snapshot: bool,
 
-    /// Start a new feed at this UTC time, such as 2027-01-08T12:30:00.250Z
+    /// Start a new feed at this time, such as 2027-01-08T12:30:00.250Z
     #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "backup_location", conflicts_with = "snapshot")]
     pub(super) since: Option<u64>,
 

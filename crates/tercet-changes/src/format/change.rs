@@ -118,6 +118,22 @@ impl LineWriter<'_> {
             StreamDelta::Acknowledge { group, ids } => {
                 Operation::Acknowledge { group: Text(group), ids: convert_ids(&ids) }
             }
+            StreamDelta::SetDeduplicationLimits(limits) => Operation::SetMessageLimits {
+                duration_seconds: limits.duration_seconds,
+                max_count: limits.max_message_count,
+            },
+            StreamDelta::RecordMessage { producer, message, id } => Operation::RecordMessage {
+                producer: Text(producer),
+                message: Text(message),
+                id: Id(id),
+            },
+            StreamDelta::RemoveMessages { before_ms, max_count } => {
+                Operation::RemoveMessages { before_ms, max_count }
+            }
+            StreamDelta::SetMessageCounts(counts) => Operation::SetMessageCounts {
+                recorded_count: counts.recorded_count,
+                duplicate_count: counts.duplicate_count,
+            },
         };
         self.write_line(Some(key), operation);
         Ok(())

@@ -198,6 +198,23 @@ pub enum Operation<'a> {
         max_deleted_id: Id,
         entries_added: u64,
     },
+    SetMessageLimits {
+        duration_seconds: u64,
+        max_count: u64,
+    },
+    RecordMessage {
+        producer: Text<'a>,
+        message: Text<'a>,
+        id: Id,
+    },
+    RemoveMessages {
+        before_ms: u64,
+        max_count: usize,
+    },
+    SetMessageCounts {
+        recorded_count: u64,
+        duplicate_count: u64,
+    },
     SetGroup {
         group: Text<'a>,
         last_delivered_id: Id,

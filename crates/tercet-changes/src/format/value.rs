@@ -96,7 +96,7 @@ impl LineWriter<'_> {
             self.write_stream_delta(key, StreamDelta::SetMetadata(stream.get_metadata()))?;
         }
         let mut deltas = Vec::new();
-        stream.encode_groups_as_deltas(|delta| deltas.push(delta.to_vec()));
+        stream.encode_clients_as_deltas(|delta| deltas.push(delta.to_vec()));
         deltas
             .iter()
             .try_for_each(|delta| self.write_stream_delta(key, postcard::from_bytes(delta)?))

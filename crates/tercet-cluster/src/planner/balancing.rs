@@ -181,7 +181,8 @@ impl BalancePlanner {
             is_requested || report.is_none_or(|report| !report.is_saturated)
         });
         let imbalance_time = self.imbalance_time.take().unwrap_or(now);
-        let is_due = is_requested || (is_settled && now >= imbalance_time + IMBALANCE_DELAY);
+        let has_lasted = weights.has_late_node || now >= imbalance_time + IMBALANCE_DELAY;
+        let is_due = is_requested || (is_settled && has_lasted);
         if !transfers.is_empty() && !is_due {
             self.imbalance_time = is_settled.then_some(imbalance_time);
             return;

@@ -20,6 +20,7 @@ mod recipients;
 mod registration;
 mod replicas;
 mod retries;
+mod slowness;
 mod status;
 mod successors;
 mod takeover;

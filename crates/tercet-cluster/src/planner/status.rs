@@ -12,7 +12,9 @@ use crate::status::{
     ClusterStatus, ComputeStatus, ControllerStatus, NodeState, REPLACED_STATE_VERSION, RangeState,
     RangeStatus, StorageStatus,
 };
-use crate::{ComputeReport, MAX_REPORTED_KEY_COUNT, Placement, StorageReport, Topology};
+use crate::{
+    ComputeReport, MAX_REPORTED_KEY_COUNT, Placement, StandbyRole, StorageReport, Topology,
+};
 
 const HOT_SLOT_COUNT: usize = 5;
 
@@ -31,6 +33,8 @@ impl Planner {
             backup: crate::status::BackupStatus::read(topology),
             readers: crate::ReaderPosition::list_by_name(topology),
             has_read_replicas: topology.has_read_replicas(),
+            write_refusal: StandbyRole::find(topology)
+                .and_then(StandbyRole::describe_write_refusal),
             leader_address,
             controllers,
             ..Default::default()
@@ -54,6 +58,7 @@ impl Planner {
         for (_, report) in liveness.iter_compute_reports() {
             status.cold_large_key_count += u64::from(report.cold_large_key_count);
             status.awaited_hot_key_count += report.awaited_hot_key_count;
+            status.excess_hot_key_count += report.excess_hot_key_count;
         }
 
         status.is_serving = status.slot_counts.serving == SLOT_COUNT;

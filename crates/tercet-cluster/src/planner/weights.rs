@@ -4,12 +4,13 @@
 //! that capacity rather than against the cluster's totals, so a lightly used cluster is balanced
 //! by slot count and its slots do not move with the traffic.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tercet_log::{NodeId, SLOT_COUNT, SlotRange, Time};
 
 use super::liveness::Liveness;
+use super::slowness::SlownessTracker;
 use crate::Topology;
 
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -20,18 +21,14 @@ const OPERATIONS_PER_THREAD_SECOND: f64 = 100_000.0;
 const FULL_MEMORY_FRACTION: f64 = 0.8;
 /// Per update, which gives a time constant of 15 s.
 const RATE_SMOOTHING_FACTOR: f64 = 1.0 / 15.0;
-/// Per update in which a node is saturated, and per other update. The slots of a node that is saturated
-/// for over a twentieth of the time thus get heavier, and return to normal within about 20 minutes.
-const SLOWNESS_GROWTH: f64 = 1.01;
-const SLOWNESS_DECAY: f64 = 0.9995;
-/// A slow node keeps half of its share, so a wrong verdict costs the others little.
-const MAX_SLOWNESS: f64 = 2.0;
 
 /// The default gives every slot the same weight.
 #[derive(Default)]
 pub struct SlotWeights {
     /// Element `i` is the weight of the slots before slot `i`.
     prefix_sums: Vec<f64>,
+    /// A node has been late for longer than a burst lasts, and still is.
+    pub has_late_node: bool,
 }
 
 impl SlotWeights {
@@ -53,8 +50,7 @@ struct SlotUsage {
 pub struct LoadTracker {
     usage: Vec<SlotUsage>,
     weights: SlotWeights,
-    /// The factor on the weights of a node's share, if it is above 1.
-    slowness: BTreeMap<NodeId, f64>,
+    slowness: SlownessTracker,
     next_update_time: Time,
 }
 
@@ -95,9 +91,11 @@ impl LoadTracker {
         let node_count = topology.compute_nodes.values().filter(|node| !node.is_down).count();
         let idle_weight = IDLE_NODE_WEIGHT * node_count.max(1) as f64 / SLOT_COUNT as f64;
         let min_memory_bytes = estimate_min_slot_bytes(topology, liveness);
-        self.update_slowness(topology, liveness);
+        let late_nodes = self.slowness.update_scores(now, topology, liveness);
+        self.raise_rates(topology, &late_nodes);
+        self.weights.has_late_node = self.slowness.is_growing(now);
         let factors = topology.slots.ranges().iter().flat_map(|(range, placement)| {
-            let factor = self.slowness.get(&placement.preferred_node).copied().unwrap_or(1.0);
+            let factor = self.slowness.get_slowness(placement.preferred_node);
             std::iter::repeat_n(factor, range.slot_count())
         });
         let sums = self.usage.iter().zip(factors.chain(std::iter::repeat(1.0)));
@@ -111,30 +109,17 @@ impl LoadTracker {
         self.weights.prefix_sums = [0.0].into_iter().chain(sums).collect();
     }
 
-    /// Machines that should be equal are not, and operations differ in cost. Saturation shows both,
-    /// unless it is common, or the node has other nodes' slots or is loading its own.
-    fn update_slowness(&mut self, topology: &Topology, liveness: &Liveness) {
-        let placements = || topology.slots.ranges().iter().map(|(_, placement)| placement);
-        let owners = BTreeSet::from_iter(placements().map(|next| next.assigned_owner.node));
-        let temporary_owners = BTreeSet::from_iter(
-            placements()
-                .filter(|next| next.assigned_owner.node != next.preferred_node)
-                .map(|next| next.assigned_owner.node),
-        );
-        let reports = liveness.iter_compute_reports().filter(|(_, report)| report.is_saturated);
-        let mut saturated_nodes = BTreeMap::from_iter(reports);
-        let is_common = 3 * saturated_nodes.len() >= owners.len();
-        saturated_nodes.retain(|node, report| {
-            !is_common && !temporary_owners.contains(node) && report.partly_resident_slot_count == 0
-        });
-        for &node in saturated_nodes.keys() {
-            let factor = self.slowness.entry(node).or_insert(1.0);
-            *factor = (*factor * SLOWNESS_GROWTH / SLOWNESS_DECAY).min(MAX_SLOWNESS);
+    /// A late node completes fewer operations than its clients offer, and would seem lightly loaded.
+    fn raise_rates(&mut self, topology: &Topology, late_nodes: &BTreeSet<NodeId>) {
+        let rates = self.usage.iter().map(|usage| usage.operations_per_second);
+        let mean_rate = rates.sum::<f64>() / SLOT_COUNT as f64;
+        for (range, placement) in topology.slots.ranges() {
+            if late_nodes.contains(&placement.assigned_owner.node) {
+                for usage in &mut self.usage[usize::from(range.first)..=usize::from(range.last)] {
+                    usage.operations_per_second = usage.operations_per_second.max(mean_rate);
+                }
+            }
         }
-        self.slowness.retain(|_, factor| {
-            *factor *= SLOWNESS_DECAY;
-            *factor > 1.0
-        });
     }
 }
 

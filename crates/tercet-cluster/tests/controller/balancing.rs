@@ -177,9 +177,9 @@ fn does_not_count_imbalance_during_failure() {
 }
 
 #[test]
-fn node_that_stays_saturated_gives_away_up_to_half_of_its_share_unless_many_are() {
+fn node_that_stays_saturated_gives_away_up_to_three_quarters_of_its_share_unless_many_are() {
     for (saturated_count, seconds, expected) in
-        [(1, 10, 99..101), (1, 400, 45..60), (4, 400, 99..101)]
+        [(1, 10, 99..101), (1, 30, 55..80), (1, 400, 22..33), (4, 400, 99..101)]
     {
         let mut cluster = MockCluster::start(12, 6);
         cluster.add_data();
@@ -199,7 +199,7 @@ fn node_that_stays_saturated_gives_away_up_to_half_of_its_share_unless_many_are(
 }
 
 #[test]
-fn saturated_node_gets_no_slots_although_it_completes_few_operations() {
+fn saturated_node_only_gives_slots_away_although_it_completes_few_operations() {
     let mut cluster = MockCluster::start(6, 6);
     let slow_node = cluster.get_owner(0);
     for slot in SlotRange::ALL.iter().step_by(16) {
@@ -207,7 +207,59 @@ fn saturated_node_gets_no_slots_although_it_completes_few_operations() {
         set_slot_load(&mut cluster, slot, rate, 1);
     }
     cluster.get_node_mut(slow_node).is_saturated = true;
-    cluster.assert_no_slot_moves(200 * SECOND);
+    let mut slot_count = cluster.count_slots(slow_node);
+    for _ in 0..200 {
+        cluster.run_for(SECOND);
+        let previous_count = std::mem::replace(&mut slot_count, cluster.count_slots(slow_node));
+        assert!(slot_count <= previous_count, "{slot_count} slots after {previous_count}");
+    }
+    assert!(slot_count < SLOT_COUNT / 12, "{slot_count}");
+}
+
+/// Its queue is empty at times, as when all of its few connections await a commit.
+#[test]
+fn node_whose_requests_queue_gives_slots_away_within_half_a_minute() {
+    let mut cluster = MockCluster::start(6, 6);
+    cluster.add_data();
+    let slow_node = cluster.get_owner(0);
+    cluster.get_node_mut(slow_node).queue_delay = SECOND / 50;
+    cluster.run_for(30 * SECOND);
+    assert!(cluster.count_slots(slow_node) < SLOT_COUNT / 6 * 9 / 10);
+}
+
+#[test]
+fn starved_node_gives_slots_away_within_the_outage_limit() {
+    let mut cluster = MockCluster::start(6, 6);
+    cluster.add_data();
+    let slow_node = cluster.get_owner(0);
+    let initial_count = cluster.count_slots(slow_node);
+    cluster.get_node_mut(slow_node).queue_delay = SECOND / 10;
+    cluster.run_for(10 * SECOND);
+    tercet_testkit::expect_known_failure(match cluster.count_slots(slow_node) < initial_count {
+        true => Ok(()),
+        false => Err("the node has all of its slots after 10 s".to_owned()),
+    });
+}
+
+/// The delays are too short for an evacuation.
+#[test]
+fn node_whose_packets_are_often_delayed_gives_slots_away_although_all_are_at_times() {
+    let mut cluster = MockCluster::start(12, 6);
+    cluster.add_data();
+    let nodes = find_up_nodes(&cluster);
+    for second in 0..900 {
+        for (index, &node) in nodes.iter().enumerate() {
+            let is_starved = index == 0 && second >= 600 && second % 2 == 0;
+            let is_delayed = is_starved || second % nodes.len() == index;
+            cluster.get_node_mut(node).link_delay = SECOND / 80 * u32::from(is_delayed);
+        }
+        match second {
+            ..600 => cluster.assert_no_slot_moves(SECOND),
+            _ => cluster.run_for(SECOND),
+        }
+    }
+    let percent = cluster.count_slots(nodes[0]) * 12 * 100 / SLOT_COUNT;
+    assert!((22..33).contains(&percent), "{percent}%");
 }
 
 #[test]

@@ -46,6 +46,7 @@ pub struct MockNode {
     pub round_trip: Duration,
     /// Added to the round trips to all zones.
     pub link_delay: Duration,
+    pub queue_delay: Duration,
     pub is_saturated: bool,
     pub is_successor_ready: bool,
     pub sends_brief_reports: bool,
@@ -358,6 +359,7 @@ impl MockCluster {
                     min_quorum_round_trip: node.round_trip_window.get_minimum(),
                     cross_zone_delay: node.round_trip_window.get_cross_zone_delay(),
                     is_saturated: node.is_saturated,
+                    mean_queue_delay: node.queue_delay,
                     is_successor_ready: node.is_successor_ready,
                     is_out_of_memory: node.is_out_of_memory,
                     partly_resident_slot_count: node.loading_slot_count,

@@ -8,7 +8,10 @@ use super::key::delete_key;
 use crate::arguments::{Options, parse_integer};
 use crate::context::check_cluster_version;
 use crate::working_memory::STORED_COPY_COUNT;
-use crate::{CommandError, CommandResult, Context, EventClasses, JSON_CLUSTER_VERSION};
+use crate::{
+    CommandError, CommandResult, Context, DEDUPLICATION_CLUSTER_VERSION, EventClasses,
+    JSON_CLUSTER_VERSION,
+};
 
 /// A larger value exceeds the limit of a log record.
 const MAX_EXPANDED_BYTES: u64 = 1 << 30;
@@ -51,12 +54,12 @@ pub(crate) fn execute_restore(context: &mut Context, arguments: &[&[u8]]) -> Com
     let deadline_ms = match parse_integer(ttl)? {
         ..0 => return Err("Invalid TTL value, must be >= 0".into()),
         0 => None,
-        _ => Some(format.parse_deadline(ttl, 1, context, arguments).unwrap_or(i64::MAX)),
+        _ => Some(format.parse_deadline(ttl, 1, context, arguments)?),
     };
     let memory_bytes = (context.spare_bytes / STORED_COPY_COUNT) as u64;
     let limits = PayloadLimits { expanded_bytes: MAX_EXPANDED_BYTES, memory_bytes };
-    let value = decode_payload_within(arguments[3], limits).map_err(|error| match error {
-        RdbError::OutOfMemory => context.request_memory(),
+    let mut value = decode_payload_within(arguments[3], limits).map_err(|error| match error {
+        RdbError::OutOfMemory => CommandError::NeedsMemory,
         RdbError::TooLarge => {
             CommandError::Internal("the payload expands to more than 1 GiB".into())
         }
@@ -69,6 +72,12 @@ pub(crate) fn execute_restore(context: &mut Context, arguments: &[&[u8]]) -> Com
     })?;
     if matches!(value, RdbValue::Json(_)) {
         check_cluster_version("a JSON document", JSON_CLUSTER_VERSION, context.cluster_version)?;
+    }
+    // The previous release accepts such a payload too, without its producers.
+    if let RdbValue::Stream(stream) = &mut value
+        && context.cluster_version < DEDUPLICATION_CLUSTER_VERSION
+    {
+        stream.to_mut().remove_deduplication();
     }
     context.reply.write_ok();
     if deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms) {

@@ -7,6 +7,7 @@ use tercet_data::{SetView, Transaction, ValueView};
 use super::sampling::{Population, SampleRequest};
 use super::{finish_counted_change, store_collection};
 use crate::arguments::{Options, parse_count, parse_pop_count};
+use crate::cost::get_max_candidate_count;
 use crate::{CommandError, CommandResult, Context, EventClasses};
 
 pub(crate) fn execute_sadd(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
@@ -151,21 +152,29 @@ fn sort_intersected_sets(sets: Vec<Option<SetView>>) -> Vec<SetView> {
     sets
 }
 
-fn count_intersection(sets: Vec<Option<SetView>>, limit: usize) -> usize {
+/// `None` if that takes more than about `max_candidate_count` members of the smallest set.
+fn count_intersection(
+    sets: Vec<Option<SetView>>,
+    limit: usize,
+    max_candidate_count: usize,
+) -> Option<usize> {
     const BATCH_LENGTHS: (usize, usize) = (8, 1024);
     let sets = sort_intersected_sets(sets);
-    let Some((smallest, others)) = sets.split_first() else { return 0 };
-    let (mut cursor, mut count) = (0, 0);
+    let Some((smallest, others)) = sets.split_first() else { return Some(0) };
+    let (mut cursor, mut count, mut candidate_count) = (0, 0, 0);
     let mut batch = Vec::with_capacity(smallest.len().min(BATCH_LENGTHS.1));
-    loop {
-        let length = (limit - count).clamp(BATCH_LENGTHS.0, BATCH_LENGTHS.1);
+    while candidate_count < max_candidate_count {
+        let length = (limit - count).min(max_candidate_count);
+        let length = length.clamp(BATCH_LENGTHS.0, BATCH_LENGTHS.1);
         cursor = smallest.scan(cursor, length, |member| batch.push(member));
+        candidate_count += batch.len();
         others.iter().for_each(|set| set.filter_candidates(&mut batch, true));
         count += batch.drain(..).len();
         if cursor == 0 || count >= limit {
-            return count.min(limit);
+            return Some(count.min(limit));
         }
     }
+    None
 }
 
 /// Returns the largest of `sets` and its index.
@@ -276,6 +285,8 @@ pub(crate) fn execute_sintercard(context: &mut Context, arguments: &[&[u8]]) -> 
         .take_operands(key_count)
         .map_err(|_| "Number of keys can't be greater than number of args")?;
     let limit = parse_cardinality_limit(options)?;
-    context.reply.write_count(count_intersection(get_sets(context.transaction, keys)?, limit));
+    let max_count = get_max_candidate_count(context.spare_bytes, key_count, limit);
+    let count = count_intersection(get_sets(context.transaction, keys)?, limit, max_count);
+    context.reply.write_count(count.ok_or(CommandError::NeedsMemory)?);
     Ok(())
 }

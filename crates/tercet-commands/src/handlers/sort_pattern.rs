@@ -92,7 +92,7 @@ pub(super) fn copy_values<'a>(
         }
         // Missing keys are fetched first.
         match total_bytes > reserved_bytes {
-            true if context.missed_keys.is_empty() => Err(context.request_memory()),
+            true if context.missed_keys.is_empty() => Err(CommandError::NeedsMemory),
             true => Err(CommandError::NotResident),
             false => Ok(()),
         }

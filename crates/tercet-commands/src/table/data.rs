@@ -10,14 +10,14 @@ use crate::handlers::hash::Projection;
 use crate::handlers::set::SetOperation::*;
 use crate::handlers::sorted_set::range::RangeKind::*;
 use crate::handlers::sorted_set::{algebra, moves, range};
-use crate::handlers::stream::{group, info, pending, read, references};
+use crate::handlers::stream::{deduplication, group, info, pending, read, references};
 use crate::handlers::{
     bitfield, bitmap, conditional_string, dump, expiry, geo, hash, hash_expiry, hyperloglog,
     increx, key, lcs, list, list_move, scan, set, sort, sorted_set, stream, string,
 };
 use crate::keys::KeyLocator::*;
 use crate::residency::Residency::*;
-use crate::{CommandSpec, DataHandler, Handler};
+use crate::{CommandSpec, DEDUPLICATION_CLUSTER_VERSION, DataHandler, Handler};
 
 const LATER_COMMAND: &str = "Behaves as in Valkey 9.";
 const REDIS_8_COMMAND: &str = "Behaves as in Redis 8.";
@@ -206,7 +206,7 @@ fn define_hash_commands() -> Vec<CommandSpec> {
         define_data("hgetdel", -5, "write fast @hash", hash_expiry::execute_hgetdel)
             .with_key("RW access delete").with_difference(LATER_COMMAND).with_residency(Fields { step: 1 }),
         define_data("hgetex", -5, "write fast @hash", hash_expiry::execute_hgetex)
-            .with_key("RW access").with_difference(FIELD_DEADLINES).with_residency(Fields { step: 1 }),
+            .with_key("RW access update").with_difference(FIELD_DEADLINES).with_residency(Fields { step: 1 }),
         define_data("hincrby", 4, "write denyoom fast @hash", hash::execute_hincrby)
             .with_key("RW access update").with_residency(Members { first: 2, step: 2 }),
         define_data("hincrbyfloat", 4, "write denyoom fast @hash", hash::execute_hincrbyfloat)
@@ -477,9 +477,11 @@ fn define_stream_commands() -> Vec<CommandSpec> {
             .with_key("RW update delete").with_difference(REDIS_8_COMMAND),
         define_data("xadd", -5, "write denyoom fast @stream", stream::execute_xadd)
             .with_key("RW update").with_tips("nondeterministic_output")
-            .with_difference("`~` removes whole chunks of 100 entries or 4 KiB in Tercet's encoding."),
+            .with_difference("Has Redis 8's [`IDMP` and `IDMPAUTO`](#idempotent-stream-entries). `~` works as in `XTRIM`."),
         define_data("xautoclaim", -6, "write fast @stream", pending::execute_xautoclaim)
             .with_key("RW delete").with_tips("nondeterministic_output"),
+        define_data("xcfgset", -2, "write fast @stream", deduplication::execute_xcfgset).with_key("RW update")
+            .with_min_version(DEDUPLICATION_CLUSTER_VERSION).with_difference(REDIS_8_COMMAND),
         define_data("xclaim", -6, "write fast @stream", pending::execute_xclaim)
             .with_difference("The additional option KEEPDELETED claims a deleted entry instead of dropping it, as Redis 6.2 does.")
             .with_key("RW update").with_tips("nondeterministic_output"),
@@ -496,6 +498,8 @@ fn define_stream_commands() -> Vec<CommandSpec> {
             define_data("xgroup|setid", -5, "write @stream", bind!(group::execute_set_position, false))
                 .with_keys(Index(2), "RW update"),
         ]),
+        define_data("xidmprecord", 5, "write denyoom fast @stream", deduplication::execute_xidmprecord).with_key("RW update")
+            .with_min_version(DEDUPLICATION_CLUSTER_VERSION).with_difference(REDIS_8_COMMAND),
         define_container("xinfo").with_subcommands(vec![
             define_data("xinfo|consumers", 4, "readonly @stream", info::execute_xinfo_consumers)
                 .with_keys(Index(2), "RO access").with_tips("nondeterministic_output"),
@@ -503,7 +507,7 @@ fn define_stream_commands() -> Vec<CommandSpec> {
                 .with_keys(Index(2), "RO access"),
             define_help("xinfo|help", "loading stale @stream"),
             define_data("xinfo|stream", -3, "readonly @stream", info::execute_xinfo_stream)
-                .with_keys(Index(2), "RO access").with_difference("The `radix-tree` fields count Tercet's chunks."),
+                .with_keys(Index(2), "RO access").with_difference("The `radix-tree` fields count Tercet's chunks. Only a stream that has used deduplication has Redis 8's fields for it."),
         ]),
         define_data("xdelex", -5, "write fast @stream", bind!(references::execute_delete, false))
             .with_key("RW delete").with_difference(REDIS_8_COMMAND),

@@ -39,7 +39,7 @@ const CHEAP_COMMANDS: &str = "\
     zrangebyscore z -inf +inf limit 99999 10|zrevrangebyscore z 500 400|zrange z 500 400 byscore rev|\
     zrangebylex z - + limit 0 10|zrangestore d z 0 99|zremrangebyrank z 0 99|zremrangebyscore z 0 500|\
     zintercard 2 z t limit 10|geoadd z 1 1 a|geodist z a a|geohash z a|geopos z a|\
-    xlen x|xadd x * f v|xadd x maxlen ~ 9 * f v|xadd x maxlen 999999999 * f v|xdel x 50000-1|\
+    xlen x|xidmprecord x p m 99-1|xadd x idmp p n * f v|xadd x * f v|xadd x maxlen ~ 9 * f v|xadd x maxlen 999999999 * f v|xdel x 50000-1|\
     xrange x - + count 10|xrevrange x + - count 10|xread count 10 streams x 0|xack x g 60000-1|\
     xreadgroup group g c count 10 streams x >|xclaim x g d 0 70000-1|xautoclaim x g d 0 0 count 10|\
     xdelex x ids 1 50001-1|xackdel x g ids 1 50002-1|xnack x g fail ids 1 50003-1|msetex 1 s v|\
@@ -77,7 +77,7 @@ const OTHER_COMMANDS: &str = "\
     georadius_ro z -180 -85 999 km|georadiusbymember z 9999 999 km|georadiusbymember_ro z 9999 999 km|\
     xrange x 1 99999999|xrevrange x + -|xread streams x 0|xread count 0 streams x 0|\
     xreadgroup group g c streams x 0|xreadgroup group g c claim 0 count 1 streams x >|xreadgroup group count 1 streams x >|xtrim x maxlen 0|\
-    xtrim x minid 99999999|xtrim x maxlen ~ 0 limit 0|xadd x maxlen = 1 * f v|xsetid x 9999999999999|\
+    xtrim x minid 99999999|xtrim x maxlen ~ 0 limit 0|xadd x maxlen = 1 * f v|xsetid x 9999999999999|xcfgset x idmp-maxsize 9|\
     xautoclaim x g d 0 0 count 9999999|xpending x g - + 99999999|xinfo stream x full count 0|\
     xpending x g idle 99999999 - + 1|bitcount s 1 -2|bitpos s 1 9|xgroup create x new 0|xgroup createconsumer x g new|\
     digest s|set s v ifdeq 0123456789abcdef|delex s ifdeq 0123456789abcdef|zmove z d byscore 0 +inf|\
@@ -156,13 +156,16 @@ impl TestSlot {
         let max_reply_bytes = if spec.is_pure_read() { MAX_INLINE_COST } else { usize::MAX };
         let reply = ReplyWriter::new(&mut output, Protocol::Resp2).with_limit(max_reply_bytes);
         let mut transaction = self.table.begin(self.now_ms, &mut self.effects);
-        _ = spec.execute(&mut Context::new(&mut transaction, reply), &arguments);
+        let mut context = Context::new(&mut transaction, reply);
+        context.spare_bytes = tercet_commands::UNRESERVED_BYTES;
+        let is_inline =
+            spec.execute(&mut context, &arguments) != tercet_commands::Outcome::NeedsMemory;
         let duration = read_cpu_time() - start;
         assert!(output.len() <= MAX_INLINE_COST, "{command} replied with {} bytes", output.len());
         let record_length = self.effects.len();
         assert!(record_length <= MAX_INLINE_COST, "{command} logged {record_length} bytes");
         assert!(output.len() < 100 || !spec.has_short_reply(&arguments), "{command} returns data");
-        (true, duration)
+        (is_inline, duration)
     }
 }
 
@@ -258,4 +261,17 @@ fn removing_most_of_a_sorted_set_logs_only_the_rest() {
     slot.assert_reply("ZREMRANGEBYRANK z 0 -1", "10000");
     assert_eq!(slot.get_event_names(), ["zremrangebyrank", "del"]);
     slot.assert_reply("EXISTS z", "0");
+}
+
+#[test]
+fn intersection_that_misses_its_limit_leaves_the_event_loop() {
+    let mut slot = TestSlot::new();
+    for key in ["t", "z"] {
+        slot.create_large_key(key, 10_000);
+    }
+    for name in ["sintercard 2 t t", "zintercard 2 t z"] {
+        assert!(slot.execute_inline(&format!("{name} limit 100")).0, "{name}");
+        assert!(!slot.execute_inline(&format!("{name} limit 9000")).0, "{name}");
+        slot.assert_reply(&format!("{name} limit 9000"), "9000");
+    }
 }

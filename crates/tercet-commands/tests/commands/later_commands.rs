@@ -5,7 +5,8 @@ use tercet_resp::Value;
 
 use crate::TestSlot;
 
-/// Each line has a random command and the reply of Redis, with `|` for the line ends.
+/// Each line has a random command and the reply of Redis, with `|` for the line ends. The replies
+/// to `ACKED` are those of the development branch, which has fixed them.
 const TRANSCRIPTS: [&str; 2] =
     [include_str!("redis-8.12-transcript.txt"), include_str!("redis-8.8-transcript.txt")];
 

@@ -25,12 +25,12 @@ fn refuses_requests_past_a_limit_without_effects() {
 #[test]
 fn geo_commands_accept_any_sorted_set() {
     let mut slot = TestSlot::new();
-    slot.assert_reply("ZADD key inf a -inf b -5 c 1e300 d", "4");
+    slot.assert_reply("ZADD key inf a -inf b -5 c 1e300 d 1e19 e", "5");
     for command in [
-        "GEOPOS key a b c d",
-        "GEOHASH key a b c d",
+        "GEOPOS key a b c d e",
+        "GEOHASH key a b c d e",
         "GEODIST key a c",
-        "GEOSEARCH key FROMMEMBER a BYRADIUS inf m",
+        "GEOSEARCH key FROMMEMBER e BYRADIUS inf m",
     ] {
         assert_eq!(slot.execute_command(command).0, Outcome::Succeeded, "{command}");
     }

@@ -2,12 +2,14 @@
 
 mod blocking;
 mod cost;
+mod deduplication;
 mod expiry;
 mod json;
 mod later_commands;
 mod limits;
 mod metadata;
 mod sampling;
+mod upstream_fixes;
 
 use tercet_commands::{Context, EventClasses, EventSink, Outcome, resolve_command};
 use tercet_data::{KeyHasher, SlotTable};

@@ -148,6 +148,28 @@ fn redis_py_repeats_no_write_after_a_crash() {
     assert_no_faulty_write(&programs, kill_during_commit);
 }
 
+/// A job without an ID of its own gets a new one each time that its script executes.
+#[test]
+fn bullmq_adds_no_job_twice_after_a_crash() {
+    let mut cluster = Cluster::start();
+    let (owner, stop_file) = (cluster.find_owner("order"), cluster.directory().join("stop"));
+    let seed_address = cluster.node(cluster.find_owner("c")).address.clone();
+    let mut command = build_script_command("nodejs/queue_producers.js");
+    command.arg(&stop_file).args(seed_address.rsplit(':').take(1));
+    let pid = cluster.processes_mut().spawn(&mut command, "producers");
+    let mut client = cluster.connect();
+    for index in 0..CLIENT_COUNT {
+        wait_until("the producer has added jobs", DEFAULT_TIMEOUT, || {
+            client.call(["LLEN", &format!("{{order}}:jobs{index}:wait")]).as_integer() > Some(2)
+        });
+    }
+    kill_during_commit(&cluster, owner);
+    File::create(stop_file).unwrap();
+    let output = wait_for_success(cluster.processes_mut(), pid, "producers");
+    println!("{output}");
+    assert_eq!(output.matches("lost 0 repeated 0 reordered 0 ").count(), CLIENT_COUNT);
+}
+
 #[test]
 fn concurrent_writes_keep_their_order_across_a_storage_outage() {
     assert_no_faulty_write(&BUSY_PROGRAMS, pause_storage_quorum);

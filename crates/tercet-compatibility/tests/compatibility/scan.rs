@@ -1,4 +1,4 @@
-//! redis-py scans the nodes that had slots when it connected.
+//! The libraries' scans of a cluster whose nodes change.
 
 use std::process::Command;
 
@@ -52,6 +52,35 @@ fn scan_iter_with_one_page_for_each_node_is_complete_after_a_drain() {
     cluster.run_command(&["drain", &cluster.get_addresses(Role::Compute)[1]]);
     std::fs::write(resume_file, "").unwrap();
     assert_eq!(wait_for_success(cluster.processes_mut(), pid, "scan"), "paused\nlisted 60 keys\n");
+}
+
+#[test]
+fn glide_keeps_sending_requests_if_a_node_is_added_during_a_scan() {
+    let builder = Cluster::builder().added_nodes(3);
+    // The library's deadlock needs a redirect while the scan reloads the map.
+    builder.retry_until("the known issue shows: GLIDE hangs", has_glide_hung_after_join);
+}
+
+fn has_glide_hung_after_join(mut cluster: Cluster) -> bool {
+    let mut client = cluster.connect();
+    (0..300).for_each(|number| assert!(client.call(["SET", &number.to_string(), ""]).is_ok()));
+    let stop_file = cluster.directory().join("stop");
+    let mut command = build_script_command("python/concurrent_scan.py");
+    command.arg(&stop_file).arg(cluster.port().to_string());
+    let pid = cluster.processes_mut().spawn(&mut command, "scan");
+    wait_until("the scan starts", DEFAULT_TIMEOUT, || {
+        cluster.processes_mut().read_log("scan").contains("started")
+    });
+    let added_nodes = ["a", "b", "c"].map(|zone| cluster.add_node(Role::Compute, zone));
+    wait_until("the added nodes have slots", DEFAULT_TIMEOUT, || {
+        client.refresh_slot_map().is_ok_and(|owners| {
+            let has_slots =
+                |&index| owners.iter().any(|owner| owner.address == cluster.node(index).address);
+            added_nodes.iter().all(has_slots)
+        })
+    });
+    std::fs::write(stop_file, "").unwrap();
+    wait_for_success(cluster.processes_mut(), pid, "scan").contains("hangs: True")
 }
 
 fn start_paused_scan(cluster: &mut Cluster, command: &mut Command) -> u32 {

@@ -167,16 +167,22 @@ impl Users {
     }
 
     /// Whether the client's user, one of `previous`, still exists and may use all of the client's
-    /// subscriptions.
+    /// subscriptions, and no user under which it has subscribed has lost one of them.
     pub fn permits_connection(&self, previous: &Self, client: &Client) -> bool {
-        let name = client.details.lock().user_name.clone();
+        let details = client.details.lock();
+        let (name, former_names) = (details.user_name.clone(), details.subscriber_names.clone());
+        drop(details);
         let user = previous.find(name.as_bytes()).or_else(|| self.find(name.as_bytes()));
         let Some(user) = user.and_then(|user| self.find_current_version(user)) else {
             return false;
         };
+        let former_users = former_names.iter().filter_map(|name| previous.find(name.as_bytes()));
         ChannelKind::ALL.into_iter().zip(&*client.subscriptions.lock()).all(|(kind, channels)| {
             channels.iter().all(|channel| {
-                user.selectors.iter().any(|selector| selector.permits_channel(channel, kind))
+                let permits = |user: &Arc<User>| user.permits_channel(channel, kind);
+                permits(user)
+                    && (former_users.clone().filter(|user| permits(user)))
+                        .all(|user| self.find_current_version(user).is_some_and(permits))
             })
         })
     }

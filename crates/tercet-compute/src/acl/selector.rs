@@ -49,7 +49,7 @@ impl Default for Selector {
     }
 }
 
-fn matches_pattern(pattern: &[u8], text: &[u8]) -> bool {
+pub(super) fn matches_pattern(pattern: &[u8], text: &[u8]) -> bool {
     pattern == b"*" || matches_glob(pattern, text)
 }
 
@@ -76,6 +76,10 @@ impl Selector {
     fn allows_all_keys(&self) -> bool {
         let mut patterns = self.key_patterns.iter();
         patterns.any(|key| key.pattern == b"*" && key.allows_read && key.allows_write)
+    }
+
+    pub(super) fn iter_readable_patterns(&self) -> impl Iterator<Item = &[u8]> {
+        self.key_patterns.iter().filter(|key| key.allows_read).map(|key| &key.pattern[..])
     }
 
     fn allows_all_channels(&self) -> bool {
@@ -116,7 +120,7 @@ impl Selector {
             }
         }
         if let Some(pattern) = find_sort_pattern(spec, arguments)
-            && !self.key_patterns.iter().any(|key| key.pattern == b"*" && key.allows_read)
+            && !self.iter_readable_patterns().any(|pattern| pattern == b"*")
         {
             return Err(Denial::Key(describe_object(pattern)));
         }

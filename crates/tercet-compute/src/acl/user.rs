@@ -4,7 +4,9 @@ use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 use tercet_commands::{CommandFlags, CommandSpec};
 
+use super::selector::matches_pattern;
 use super::{Denial, Selector, describe_object};
+use crate::pubsub::ChannelKind;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct User {
@@ -54,6 +56,23 @@ impl User {
         let digest = compute_digest(password);
         let is_match = |other: &String| other.as_bytes().ct_eq(digest.as_bytes()).into();
         self.is_enabled && (self.accepts_any_password || self.password_digests.iter().any(is_match))
+    }
+
+    pub fn can_read_key(&self, key: &[u8]) -> bool {
+        self.is_unrestricted
+            || self.iter_readable_patterns().any(|pattern| matches_pattern(pattern, key))
+    }
+
+    pub fn can_read_all_keys(&self) -> bool {
+        self.iter_readable_patterns().any(|pattern| pattern == b"*")
+    }
+
+    fn iter_readable_patterns(&self) -> impl Iterator<Item = &[u8]> {
+        self.selectors.iter().flat_map(Selector::iter_readable_patterns)
+    }
+
+    pub(super) fn permits_channel(&self, channel: &[u8], kind: ChannelKind) -> bool {
+        self.selectors.iter().any(|selector| selector.permits_channel(channel, kind))
     }
 
     #[inline]

@@ -64,6 +64,8 @@ pub(crate) enum Origin {
 pub(crate) struct ClientDetails {
     pub name: String,
     pub user_name: String,
+    /// The earlier users of a connection that has authenticated again while it was subscribed.
+    pub subscriber_names: BTreeSet<String>,
     pub has_authenticated: bool,
     /// Change it through [`Client::update_identity`].
     pub identity: ClientIdentity,

@@ -103,7 +103,8 @@ impl ServerContext<'_> {
             options.prefixes.push(Vec::new());
         }
         let client = &self.session.client;
-        let tracker = tracker.unwrap_or_else(|| Arc::new(Tracker::new(client.clone())));
+        let tracker = tracker
+            .unwrap_or_else(|| Arc::new(Tracker::new(client.clone(), self.session.user.clone())));
         options.prefixes.extend_from_slice(&tracker.options.read().prefixes);
         options.prefixes = normalize_prefixes(&options.prefixes)?;
 

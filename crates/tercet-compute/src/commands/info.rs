@@ -218,7 +218,8 @@ fn write_latency_stats(node: &Node, report: &mut Report) {
 fn write_keyspace(node: &Node, report: &mut Report) {
     let [key_count, expiring_count, _] = node.slots.sum_table_sizes();
     if key_count > 0 {
-        let deadline_ms = node.slots.compute_mean_deadline_ms().unwrap_or(0);
+        let deadline_ms = (expiring_count > 0).then(|| node.slots.compute_mean_deadline_ms());
+        let deadline_ms = deadline_ms.flatten().unwrap_or(0);
         let ttl_ms = deadline_ms.saturating_sub(read_unix_time().as_millis());
         let value = format!("keys={key_count},expires={expiring_count},avg_ttl={ttl_ms}");
         report.add_field("db0", value);

@@ -68,7 +68,8 @@ impl ServerContext<'_> {
         let (node, mut traversal) = (self.node, self.begin_traversal());
         let owned = OwnedSlots::collect(node, SlotRange::ALL);
         let slots = node.slots.empty_slots.iter_others_from_random(rand::random());
-        let slots = slots.filter(|&slot| owned.contains(slot));
+        let slots =
+            slots.filter(|&slot| owned.contains(slot)).map(|slot| SlotRange::new(slot, slot));
         let (mut key, random) = (None, rand::random());
         let step = &mut |_, execution: &mut Execution| {
             key = match execution.with_transaction(|transaction| transaction.get_random_key(random))
@@ -78,7 +79,14 @@ impl ServerContext<'_> {
             };
             if key.is_some() { Visit::Stop } else { Visit::NextSlot }
         };
-        let result = Box::pin(self.visit_each(slots, Access::Read, step, &mut traversal)).await;
+        let result = Box::pin(self.visit_each(
+            slots,
+            Access::Read,
+            Self::try_skip_empty_slots,
+            step,
+            &mut traversal,
+        ))
+        .await;
         self.finish_traversal(traversal, Access::Read, result).await?;
         self.reply.write_optional_bulk(key);
         Ok(())
@@ -110,10 +118,11 @@ impl ServerContext<'_> {
             execution.clear_slot();
             Visit::NextSlot
         };
-        let needs_visit = |slot| Some(slot) != excluded_slot;
+        let skip = |_: &Self, slots: SlotRange, _: &mut _| {
+            (Some(slots.first) == excluded_slot).then(|| SlotRange::new(slots.first, slots.first))
+        };
         let result =
-            Box::pin(self.visit_slots(command, SlotRange::ALL, Access::Modify, needs_visit, step))
-                .await;
+            Box::pin(self.visit_slots(command, SlotRange::ALL, Access::Modify, skip, step)).await;
         self.execution.invalidates_all_caches = true;
         if self.node.metadata.standby.get_role_id().is_some() {
             let message = "The cluster was demoted during the flush, which may have skipped slots";

@@ -184,7 +184,7 @@ impl ServerContext<'_> {
             Fcall | FcallRo => {
                 self.execute_script(Invocation::FunctionCall, spec, arguments).await?;
             }
-            ScriptExists | ScriptFlush | ScriptLoad => {
+            ScriptExists | ScriptFlush | ScriptLoad | ScriptShow => {
                 Box::pin(self.execute_script_subcommand(command, arguments)).await?
             }
             ScriptKill | FunctionKill => self.execute_script_kill(command == FunctionKill)?,

@@ -271,6 +271,11 @@ impl ServerContext<'_> {
         if command == ServerCommand::ScriptFlush && is_flush_mode(operands) {
             return self.node.scripts.flush_scripts().await.map(|()| self.reply.write_ok());
         }
+        if command == ServerCommand::ScriptShow {
+            let source = self.resolve_digest(operands[0]);
+            self.reply.write_bulk(source.ok_or_else(|| make_coded_error(MISSING_SCRIPT_MESSAGE))?);
+            return Ok(());
+        }
         if command == ServerCommand::ScriptExists {
             operands.iter().for_each(|digest| _ = self.resolve_digest(digest));
         }

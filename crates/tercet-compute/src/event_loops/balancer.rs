@@ -13,8 +13,8 @@ use tercet_log::Time;
 pub(super) const REPORT_INTERVAL: Duration = Duration::from_millis(1);
 /// A loop is overloaded once its busy time exceeds its weighted idle time by this much.
 const MAX_EXCESS_TIME: Duration = Duration::from_millis(5);
-/// Idle time cancels this much busy time, so the excess grows only above 80% utilization.
-const IDLE_TIME_WEIGHT: u32 = 4;
+/// Idle time cancels this much busy time, so the excess grows only above 90% utilization.
+const IDLE_TIME_WEIGHT: u32 = 9;
 /// A longer report shows a stall, such as a preemption, which more loops would not have prevented.
 const MAX_REPORTED_EXCESS: Duration = REPORT_INTERVAL.saturating_mul(2);
 /// The sum of the present utilizations that one loop takes over. Its own will be lower.

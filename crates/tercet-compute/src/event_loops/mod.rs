@@ -3,6 +3,7 @@
 //! Loop 0 also has the connections to storage, so a lightly loaded node runs on that thread alone.
 
 mod balancer;
+mod busy_polling;
 
 use std::cell::Cell;
 use std::io;
@@ -19,6 +20,7 @@ use tercet_net::threads::spawn_configured_runtime;
 use tokio::runtime::Handle;
 
 use self::balancer::{Balancer, LoadReport, REPORT_INTERVAL};
+pub(crate) use self::busy_polling::{get_polling_time, run_polling_task};
 
 /// This many active loops would contend for the writer's lock. So loop 0 then sends the records of
 /// all, and an additional loop takes its clients.
@@ -31,7 +33,10 @@ thread_local! {
     static HAS_BACKLOG: Cell<bool> = const { Cell::new(false) };
     /// `HAS_BACKLOG` has been true since the last probe.
     static IS_SATURATED: Cell<bool> = const { Cell::new(false) };
-    static PARK_TIME_NS: Cell<u64> = const { Cell::new(0) };
+    /// When the loop last became busy or idle.
+    static PERIOD_START_NS: Cell<u64> = const { Cell::new(0) };
+    /// The sum and the number of the queue delays since the last probe.
+    static QUEUE_DELAYS: Cell<(Duration, u32)> = const { Cell::new((Duration::ZERO, 0)) };
     static IDLE_NS: Cell<u64> = const { Cell::new(0) };
     /// What [`run_in_spare_time`] may still use.
     static SPARE_NS: Cell<u64> = const { Cell::new(0) };
@@ -45,6 +50,13 @@ thread_local! {
 pub(crate) fn record_backlog(has_backlog: bool) {
     HAS_BACKLOG.set(has_backlog);
     IS_SATURATED.set(IS_SATURATED.get() && has_backlog);
+}
+
+/// Call for input that has waited in its socket for the calling event loop, and not for earlier input.
+#[inline]
+pub(crate) fn record_queue_delay(delay: Duration) {
+    let (sum, count) = QUEUE_DELAYS.get();
+    QUEUE_DELAYS.set((sum.saturating_add(delay), count.saturating_add(1)));
 }
 
 /// Whether the calling event loop has run out of tasks since the last call.
@@ -68,10 +80,19 @@ pub(crate) fn count_event_loops(thread_count: usize) -> usize {
     thread_count + usize::from(thread_count >= MIN_COUNT_FOR_DEDICATED_LOOP)
 }
 
+/// The load of the event loops between two probes.
+#[derive(Clone, Copy, Default)]
+pub struct LoopLoad {
+    /// All loops that can serve clients at once have had a backlog throughout.
+    pub is_saturated: bool,
+    pub mean_queue_delay: Duration,
+}
+
 /// One single-threaded runtime per thread. A task on one may call `spawn_local`.
 pub struct EventLoops {
     handles: Vec<Handle>,
     thread_count: usize,
+    core_count: usize,
     active_count: CachePadded<AtomicUsize>,
     balancer: Mutex<Balancer>,
 }
@@ -83,6 +104,7 @@ impl EventLoops {
         Ok(Self {
             handles: (0..loop_count).map(spawn_event_loop).collect::<io::Result<_>>()?,
             thread_count,
+            core_count: std::thread::available_parallelism()?.get(),
             active_count: AtomicUsize::new(1).into(),
             balancer: balancer.into(),
         })
@@ -125,6 +147,8 @@ impl EventLoops {
             let report = LoadReport { busy_time: elapsed.saturating_sub(idle_time), idle_time };
             let mut balancer = self.balancer.lock();
             let count = balancer.record_load(loop_index, report, now);
+            // Without a spare core, polling would delay other threads or exhaust a CPU quota.
+            busy_polling::set_polling_allowed(count_event_loops(count) < self.core_count);
             // A store would take the cache line from every loop.
             if count != self.get_active_count() {
                 self.active_count.store(count, Relaxed);
@@ -132,23 +156,27 @@ impl EventLoops {
         }
     }
 
-    /// Completes once every loop has run a task that was queued after this call. Returns whether
-    /// all that can serve clients at once have had a backlog ever since the previous call.
-    pub async fn probe(self: &Arc<Self>) -> bool {
+    /// Completes once every loop has run a task that was queued after this call.
+    pub async fn probe(self: &Arc<Self>) -> LoopLoad {
         let tasks = Vec::from_iter(self.handles.iter().enumerate().map(|(index, handle)| {
             let event_loops = self.clone();
             handle.spawn(async move {
                 // A loop without requests has no rounds.
                 event_loops.report_load(index);
-                IS_SATURATED.replace(HAS_BACKLOG.get())
+                (IS_SATURATED.replace(HAS_BACKLOG.get()), QUEUE_DELAYS.take())
             })
         }));
-        let mut saturated_count = 0;
+        let (mut saturated_count, mut delay_sum, mut delay_count) = (0, Duration::ZERO, 0);
         for task in tasks {
-            let is_saturated = task.await.expect("event loops run until the process exits");
+            let (is_saturated, (sum, count)) =
+                task.await.expect("event loops run until the process exits");
             saturated_count += usize::from(is_saturated);
+            (delay_sum, delay_count) = (delay_sum + sum, count.saturating_add(delay_count));
         }
-        saturated_count >= self.thread_count
+        LoopLoad {
+            is_saturated: saturated_count >= self.thread_count,
+            mean_queue_delay: delay_sum / delay_count.max(1),
+        }
     }
 }
 
@@ -173,17 +201,27 @@ impl Affinity {
     }
 }
 
+/// Returns the duration of the calling loop's last busy or idle period, and its end.
+#[inline]
+fn start_period() -> (u64, u64) {
+    let now_ns = read_monotonic_ns();
+    (now_ns.saturating_sub(PERIOD_START_NS.replace(now_ns)), now_ns)
+}
+
 fn spawn_event_loop(index: usize) -> io::Result<Handle> {
     spawn_configured_runtime(format!("event-loop-{index}"), |builder| {
+        start_period();
         // By default, a task that another thread has woken waits for 31 local ones.
         builder
             .global_queue_interval(2)
             .on_thread_park(|| {
                 HAS_SLEPT.set(true);
-                PARK_TIME_NS.set(read_monotonic_ns());
+                let (busy_ns, now_ns) = start_period();
+                busy_polling::start_idle_period(busy_ns, now_ns);
             })
             .on_thread_unpark(|| {
-                let idle_ns = read_monotonic_ns().saturating_sub(PARK_TIME_NS.get());
+                let (idle_ns, now_ns) = start_period();
+                busy_polling::end_idle_period(idle_ns, now_ns);
                 IDLE_NS.set(IDLE_NS.get() + idle_ns);
                 SPARE_NS.set(MAX_SPARE_NS.min(SPARE_NS.get() + SPARE_TIME_FACTOR * idle_ns));
             });

@@ -8,6 +8,7 @@ mod waiter;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+pub(crate) use tercet_commands::UNRESERVED_BYTES;
 use tercet_commands::{
     CommandError, CommandFlags, CommandResult, CommandSpec, Context, EventClasses, EventSink,
     Outcome, Refusal,
@@ -38,8 +39,6 @@ use crate::worker::Worker;
 
 /// Effects of this length describe at most a few thousand changes.
 const MAX_UNDONE_BYTES: usize = 64 << 10;
-/// What a command may allocate without a reservation.
-pub(crate) const UNRESERVED_BYTES: usize = 2 << 20;
 /// The memory of a message without its contents, or of a typical keyspace event.
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
 /// A read of this cost ends while a writer still spins for its slot.

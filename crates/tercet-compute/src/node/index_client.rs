@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::task::{Wake, Waker};
 
 use tercet_cluster::Topology;
 use tercet_log::message::{IndexProbe, ReadRequest};
 use tercet_log::{NodeId, REPLICA_COUNT, Record, Slot, Time};
 use tercet_net::threads::spawn_runtime;
 use tercet_net::{Connection, Service};
-use tercet_residency::{IndexOutput, Peer, ProbedIndex, Progress, SlotRoutes};
+use tercet_residency::{IndexHost, IndexOutput, Peer, ProbedIndex, Progress};
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_local};
 
@@ -22,12 +23,14 @@ enum Request {
     Pull(ReadRequest),
 }
 
-struct Routes {
+struct Host<'a> {
     node: &'static Node,
+    /// Of the task that drives the client.
+    waker: &'a Waker,
     topology: Arc<Topology>,
 }
 
-impl SlotRoutes for Routes {
+impl IndexHost for Host<'_> {
     fn find_owner(&self, slot: Slot) -> Option<NodeId> {
         let owner = self.node.find_owner(&self.topology, slot);
         owner.filter(|&owner| owner != self.node.ownership.node_id)
@@ -41,6 +44,22 @@ impl SlotRoutes for Routes {
         });
         replicas
     }
+
+    fn request_clock_sample(&mut self, now: Time) -> bool {
+        self.node.ownership.replicator.request_clock_sample(now)
+    }
+
+    fn is_within_lease(&mut self, start: Time, end: Time) -> bool {
+        self.node.ownership.replicator.is_within_lease(start, end, self.waker)
+    }
+}
+
+struct InputSignal(&'static Node);
+
+impl Wake for InputSignal {
+    fn wake(self: Arc<Self>) {
+        self.0.read_indexes.has_input.notify_one();
+    }
 }
 
 /// The client's timeouts bound each queue.
@@ -53,8 +72,9 @@ impl Node {
         let expiries = timer.watch_expiries(&runtime)?;
         runtime.spawn(async move {
             let (mut links, mut expiry) = (Links::new(), None);
+            let waker = Waker::from(Arc::new(InputSignal(self)));
             loop {
-                let deadline = self.drive_index_client(&mut links);
+                let deadline = self.drive_index_client(&mut links, &waker);
                 if let Some(deadline) = deadline.filter(|&time| expiry.is_none_or(|old| time < old))
                 {
                     timer.set_delay(deadline.duration_since(read_time()));
@@ -72,8 +92,8 @@ impl Node {
 
     /// Returns the time of the next call. Event loops wait for the client's lock, so outputs are
     /// executed without it.
-    fn drive_index_client(&'static self, links: &mut Links) -> Option<Time> {
-        let routes = Routes { node: self, topology: self.controller.get_topology() };
+    fn drive_index_client(&'static self, links: &mut Links, waker: &Waker) -> Option<Time> {
+        let mut host = Host { node: self, waker, topology: self.controller.get_topology() };
         let metadata_revision = self.metadata.get_current().hash_revisions();
         let mut results = Vec::new();
         loop {
@@ -82,7 +102,7 @@ impl Node {
             for (slot, progress) in results.drain(..) {
                 client.handle_progress(now, slot, progress);
             }
-            client.send_requests(now, &routes);
+            client.send_requests(now, &mut host);
             let outputs = Vec::from_iter(std::iter::from_fn(|| client.poll_output()));
             if outputs.is_empty() {
                 return client.next_timeout();

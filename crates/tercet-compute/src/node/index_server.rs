@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
+use tercet_log::lease_holder::ProbeTimes;
 use tercet_log::message::{IndexCodec, IndexProbe, ReadIndex};
 use tercet_log::{LogPosition, Slot, Time};
 use tercet_net::{Connection, Receiver, Sender};
@@ -26,6 +27,9 @@ struct PendingAnswer {
     indexes: Vec<(Slot, Option<ReadIndex>)>,
     /// The logs that await a confirmation, each with its index in `indexes`.
     unconfirmed_logs: Vec<(usize, Arc<SlotLog>)>,
+    /// The earliest among their leases.
+    renewal_time: Time,
+    lease_age_ms: Option<u8>,
 }
 
 impl PendingAnswer {
@@ -56,11 +60,20 @@ impl Node {
         mut receiver: Receiver,
         answers: mpsc::Sender<PendingAnswer>,
     ) -> io::Result<()> {
+        let (replicator, mut probe_times) = (&self.ownership.replicator, ProbeTimes::default());
         loop {
-            let slots = receiver.receive::<IndexProbe>().await?.decode_slots();
-            let answer = self.read_indexes(slots.map_err(io::Error::other)?);
-            if !answer.unconfirmed_logs.is_empty() {
-                self.ownership.replicator.expedite_confirmations();
+            let probe: IndexProbe = receiver.receive().await?;
+            let mut answer = self.read_indexes(probe.decode_slots().map_err(io::Error::other)?);
+            probe_times.record_probe(answer.arrival, probe.time_step_ms);
+            if probe.can_check_clock && replicator.trusts_clock_checks() {
+                answer.lease_age_ms = probe_times.find_lease_age_ms(answer.renewal_time);
+            }
+            if answer.lease_age_ms.is_some() {
+                answer.unconfirmed_logs.clear();
+            } else if !answer.unconfirmed_logs.is_empty() {
+                let logs = answer.unconfirmed_logs.iter();
+                logs.for_each(|(_, log)| log.request_confirmation(answer.arrival));
+                replicator.expedite_confirmations();
             }
             answers.send(answer).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
         }
@@ -70,10 +83,11 @@ impl Node {
     fn read_indexes(&self, slots: Vec<Slot>) -> PendingAnswer {
         let (now, max_clock_ms) = (read_clocks(), self.metadata.get_max_clock_ms());
         let is_paused = self.pause.is_active(now.monotonic, false);
-        let mut unconfirmed_logs = Vec::new();
+        let (mut unconfirmed_logs, mut min_renewal_time) = (Vec::new(), Time(u64::MAX));
         let mut read_index = |index, slot| {
             let log = self.ownership.residency.get_log(slot)?;
             let needs_confirmation = log.needs_confirmation(now.monotonic);
+            let renewal_time = log.get_renewal_time();
             let is_served = !is_paused
                 && self.slots.is_served(slot)
                 && !matches!(log.status(), SlotStatus::Recovering | SlotStatus::Stalled)
@@ -82,7 +96,7 @@ impl Node {
             let position = LogPosition { epoch: log.epoch(), lsn: log.commit_lsn() };
             let time_ms = log.resolve_wall_clock_ms(now).min(max_clock_ms);
             if needs_confirmation {
-                log.request_confirmation(now.monotonic);
+                min_renewal_time = min_renewal_time.min(renewal_time);
                 unconfirmed_logs.push((index, log));
             }
             Some(ReadIndex { position, time_ms })
@@ -94,6 +108,8 @@ impl Node {
             metadata_revision: self.metadata.get_current().hash_revisions(),
             indexes: indexes.collect(),
             unconfirmed_logs,
+            renewal_time: min_renewal_time,
+            lease_age_ms: None,
         }
     }
 }
@@ -111,7 +127,8 @@ async fn send_answers(
             let result = log.poll_confirmation(answer.arrival, answer.arrival, Waker::noop());
             answer.indexes[index].1.take_if(|_| result != Poll::Ready(Ok(())));
         }
-        sender.send(&codec.encode_answer(&answer.indexes, answer.metadata_revision)).await?;
+        let PendingAnswer { indexes, metadata_revision, lease_age_ms, .. } = answer;
+        sender.send(&codec.encode_answer(&indexes, metadata_revision, lease_age_ms)).await?;
     }
     Ok(())
 }

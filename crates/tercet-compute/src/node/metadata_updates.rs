@@ -24,6 +24,7 @@ impl Node {
         self.metadata.refresh(&self.controller, |previous, next| {
             self.apply_memory_limit(next.settings.max_memory_bytes);
             if !Arc::ptr_eq(&previous.users, &next.users) {
+                self.slots.tracking.set_users(&previous.users, next.users.clone());
                 let may_have_stale_logins = self.metadata_confirmation.has_timed_out.load(SeqCst);
                 for client in self.clients.collect_all() {
                     if !next.users.permits_connection(&previous.users, &client)

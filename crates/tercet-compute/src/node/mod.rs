@@ -37,6 +37,7 @@ use crate::forwarding::{Continuity, Tunnels};
 use crate::key_counts::KeyCounts;
 use crate::key_profile::KeyProfiler;
 use crate::keyspace_calls::KeyspaceCalls;
+use crate::log_runs::LogRuns;
 use crate::metadata::MetadataCache;
 use crate::ownership::Ownership;
 use crate::pubsub::{Bus, Outbox};
@@ -76,6 +77,7 @@ pub(crate) struct Node {
     pub read_indexes: CachePadded<ReadIndexes>,
     pub scan_durations: ScanDurations,
     pub key_counts: KeyCounts,
+    pub log_runs: LogRuns,
     pub keyspace_calls: KeyspaceCalls,
     pub metadata: MetadataCache,
     /// A later request may follow a pause in which `metadata` has missed a change.
@@ -131,6 +133,7 @@ impl Node {
             read_indexes: Default::default(),
             scan_durations: ScanDurations::default(),
             key_counts: KeyCounts::default(),
+            log_runs: LogRuns::default(),
             keyspace_calls: KeyspaceCalls::default(),
             scripts: ScriptStore::new(controller.clone(), network.clone(), ownership.node_id),
             bus: Bus::new(

@@ -10,10 +10,9 @@ mod retry_notices;
 mod routing;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use crossbeam_utils::atomic::AtomicCell;
 use prometheus_client::registry::Registry;
 use tercet_cluster::ComputeRegistration;
 use tercet_controller_client::ControllerClient;
@@ -28,7 +27,7 @@ use self::report::Reporter;
 pub(crate) use self::retry_notices::RetryNotices;
 use self::routing::ServedEpochs;
 use crate::config::ComputeConfig;
-use crate::event_loops::EventLoops;
+use crate::event_loops::{EventLoops, LoopLoad};
 use crate::follower_ports::FollowerPorts;
 use crate::replication::Replicator;
 use crate::residency::ResidencyManager;
@@ -87,11 +86,11 @@ pub async fn start(
     let (replicator, claim_events) =
         Replicator::start(network.clone(), identity, config, &event_loops)?;
     replicator.register_metrics(registry);
-    let is_saturated = Arc::new(AtomicBool::new(false));
+    let loop_load = Arc::<AtomicCell<LoopLoad>>::default();
     let clients = (network, controller.clone());
     let (residency, demands) =
         ResidencyManager::start(config, clients, slots.clone(), &event_loops, registry)?;
-    tokio::spawn(watch_event_loops(event_loops, replicator.clone(), is_saturated.clone()));
+    tokio::spawn(watch_event_loops(event_loops, replicator.clone(), loop_load.clone()));
     let ownership = Ownership {
         node_id,
         incarnation,
@@ -109,7 +108,7 @@ pub async fn start(
     Reporter {
         node_id,
         thread_count,
-        is_saturated,
+        loop_load,
         stalled_slots,
         release_delays: ownership.release_delays.clone(),
         follower_ports: ownership.follower_ports.clone(),
@@ -125,12 +124,12 @@ pub async fn start(
 async fn watch_event_loops(
     event_loops: Arc<EventLoops>,
     replicator: Arc<Replicator>,
-    is_saturated: Arc<AtomicBool>,
+    loop_load: Arc<AtomicCell<LoopLoad>>,
 ) {
     loop {
         let result = timeout(EVENT_LOOP_TIMEOUT, event_loops.probe()).await;
-        is_saturated.store(result != Ok(false), Relaxed);
         let is_advancing = result.is_ok();
+        loop_load.store(result.unwrap_or(LoopLoad { is_saturated: true, ..Default::default() }));
         if !is_advancing {
             tracing::error!("an event loop is blocked, so lease renewals are suspended");
         }

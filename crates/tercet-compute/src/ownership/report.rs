@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use crossbeam_utils::atomic::AtomicCell;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
@@ -18,6 +17,7 @@ use tercet_log::{NodeId, SLOT_COUNT, SlotRange};
 use tokio::sync::watch;
 
 use super::drain::ReleaseDelays;
+use crate::event_loops::LoopLoad;
 use crate::follower_ports::FollowerPorts;
 use crate::replication::Replicator;
 use crate::residency::ResidencyManager;
@@ -31,7 +31,7 @@ const SAMPLES_PER_ADAPTATION: u128 = 100 / ROUND_TRIP_SAMPLE_INTERVAL.as_millis(
 pub(super) struct Reporter {
     pub node_id: NodeId,
     pub thread_count: u32,
-    pub is_saturated: Arc<AtomicBool>,
+    pub loop_load: Arc<AtomicCell<LoopLoad>>,
     pub stalled_slots: watch::Receiver<Vec<SlotRange>>,
     pub release_delays: Arc<ReleaseDelays>,
     pub follower_ports: Arc<FollowerPorts>,
@@ -92,6 +92,7 @@ impl Reporter {
                 is_successor_ready: load_status.cold_large_key_count == 0
                     && load_status.excess_large_key_count == 0,
                 awaited_hot_key_count: load_status.awaited_hot_key_count,
+                excess_hot_key_count: load_status.excess_hot_key_count,
                 is_cold: load_status.is_cold,
                 is_out_of_memory: self.residency.memory.is_exhausted(),
                 slots,
@@ -103,7 +104,8 @@ impl Reporter {
                     .filter_map(|(&node, window)| Some((node, window.get_median()?)))
                     .collect(),
                 cross_zone_delay: round_trips.get_cross_zone_delay(),
-                is_saturated: self.is_saturated.load(Relaxed)
+                mean_queue_delay: self.loop_load.load().mean_queue_delay,
+                is_saturated: self.loop_load.load().is_saturated
                     || self.residency.get_refused_fetch_count() > refused_count,
                 commit_latency: compute_mean(&latencies),
                 commit_latency_p99: latencies.get(latencies.len() * 99 / 100).copied(),

@@ -23,6 +23,8 @@ const BUSY_TIME_PER_INTERVAL: u32 = 16;
 
 /// A saturated loop confirms reads this many times in the time that a request queues.
 const QUEUE_DELAY_PER_CONFIRMATION: u32 = 2;
+/// About the least time that sending a reply takes.
+const REPLY_DURATION: Duration = Duration::from_micros(8);
 const MAX_CONFIRMATION_INTERVAL: Duration = Duration::from_millis(2);
 
 /// A batch is large enough once it has this fraction of the node's uncommitted records.
@@ -70,6 +72,8 @@ struct Policy {
     saturation: Duration,
     /// How long the last request had waited in its socket.
     queue_delay: Duration,
+    /// The connections whose replies are released and not yet sent. Newly confirmed ones follow them.
+    woken_count: u32,
 }
 
 impl Policy {
@@ -86,7 +90,7 @@ impl Policy {
     /// The queued requests keep the loop busy for longer than this. Saturation is required too,
     /// because the queue after a single stall is soon gone.
     fn get_confirmation_interval(&self) -> Duration {
-        (self.queue_delay / QUEUE_DELAY_PER_CONFIRMATION)
+        ((self.queue_delay + REPLY_DURATION * self.woken_count) / QUEUE_DELAY_PER_CONFIRMATION)
             .min(self.saturation / BUSY_TIME_PER_INTERVAL)
             .min(MAX_CONFIRMATION_INTERVAL)
     }
@@ -131,6 +135,11 @@ impl BatchScheduler {
     #[inline]
     pub fn record_queue_delay(&mut self, queue_delay: Duration) {
         self.policy.queue_delay = queue_delay;
+    }
+
+    #[inline]
+    pub fn record_woken_count(&mut self, count: usize) {
+        self.policy.woken_count = count as u32;
     }
 
     /// `is_idle` tells whether this round had nothing to do.
@@ -193,6 +202,16 @@ mod tests {
             [20, 1000, 50_000].map(|delay_us| get_interval_us(100, delay_us)),
             [10, 500, 2000]
         );
+    }
+
+    #[test]
+    fn unsent_replies_count_like_queued_requests() {
+        let get_interval_us = |utilization_percent, woken_count| {
+            let policy = Policy { woken_count, ..create_policy(utilization_percent) };
+            policy.get_confirmation_interval().as_micros()
+        };
+        assert!(get_interval_us(85, 1000) < 10);
+        assert_eq!([0, 100, 1000].map(|count| get_interval_us(100, count)), [0, 400, 2000]);
     }
 
     #[test]

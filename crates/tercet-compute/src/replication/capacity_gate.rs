@@ -35,15 +35,16 @@ impl CapacityGate {
     }
 
     #[inline]
-    pub fn poll_capacity(&self, waker: &Waker) -> Poll<Result<(), NoQuorum>> {
+    pub fn poll_capacity(&self, is_bulk_load: bool, waker: &Waker) -> Poll<Result<(), NoQuorum>> {
         if self.capacity.load() == Capacity::Available {
             return Poll::Ready(Ok(()));
         }
         let mut waiters = self.waiters.lock();
         match self.capacity.load() {
             Capacity::Available => Poll::Ready(Ok(())),
+            Capacity::Lagging if !is_bulk_load => Poll::Ready(Ok(())),
             Capacity::Blocked => Poll::Ready(Err(NoQuorum)),
-            Capacity::Congested => {
+            Capacity::Lagging | Capacity::Congested => {
                 if !waiters.last().is_some_and(|last| last.will_wake(waker)) {
                     waiters.push(waker.clone());
                 }
@@ -56,5 +57,21 @@ impl CapacityGate {
         let mut waiters = self.waiters.lock();
         self.capacity.store(capacity);
         wakers.extend(waiters.drain(..));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lagging_replica_delays_only_bulk_loads() {
+        let (gate, mut wakers) = (CapacityGate::default(), Vec::new());
+        gate.publish_capacity(Capacity::Lagging, &mut wakers);
+        assert_eq!(gate.poll_capacity(false, Waker::noop()), Poll::Ready(Ok(())));
+        assert_eq!(gate.poll_capacity(true, Waker::noop()), Poll::Pending);
+        gate.publish_capacity(Capacity::Available, &mut wakers);
+        assert_eq!(wakers.len(), 1);
+        assert_eq!(gate.poll_capacity(true, Waker::noop()), Poll::Ready(Ok(())));
     }
 }

@@ -40,10 +40,11 @@ use self::confirmations::CONFIRMATION_CONNECTION_VERSION;
 use self::leases::Leases;
 pub(crate) use self::precise_timer::PreciseTimer;
 use self::send_timer::{MessageKind, SendTimer};
+use self::shared_lease::RequestKind;
 pub use self::slot_log::{CommitError, Fenced, SlotLog};
 pub use self::storage_time::{read_storage_time_ms, read_timestamp_ms, track_controller_clocks};
 use crate::config::{self, ComputeConfig};
-use crate::event_loops::EventLoops;
+use crate::event_loops::{EventLoops, run_polling_task};
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -147,7 +148,8 @@ impl Replicator {
             Arc::new(Shared { network, node_id, incarnation, appender, leases, send_timer });
         let sender = shared.clone();
         let send_due_messages = move |now| sender.send_due_messages(Duration::ZERO, false, now);
-        shared.send_timer.spawn_task(&link_runtime, send_due_messages)?;
+        shared.send_timer.spawn_task(&link_runtime, send_due_messages.clone())?;
+        link_runtime.spawn(run_polling_task(move || send_due_messages(read_time())));
         Ok((
             Arc::new(Self {
                 shared,
@@ -246,6 +248,28 @@ impl Replicator {
         if leases.state.lock().holder.skip_pace(read_time()) {
             leases.send_confirmation_round(Duration::ZERO);
         }
+    }
+
+    /// Whether a follower may confirm this node's read indexes by a comparison of clocks.
+    pub fn trusts_clock_checks(&self) -> bool {
+        matches!(self.read_mode, ReadMode::Zone { .. })
+    }
+
+    /// See [`tercet_residency::IndexHost::request_clock_sample`].
+    pub fn request_clock_sample(&self, now: Time) -> bool {
+        let leases = &self.shared.leases;
+        let can_check_clock = leases.state.lock().holder.can_check_clock();
+        if can_check_clock {
+            leases.latest_lease.request_confirmation(RequestKind::Read, now);
+        }
+        can_check_clock
+    }
+
+    /// See [`tercet_residency::IndexHost::is_within_lease`].
+    pub fn is_within_lease(&self, start: Time, end: Time, waker: &Waker) -> bool {
+        let leases = &self.shared.leases;
+        _ = leases.latest_lease.poll_confirmation(end, waker);
+        leases.state.lock().holder.is_within_lease(start, end)
     }
 
     /// Whether any claim's lease lasts until `arrival` by this node's clocks.

@@ -24,6 +24,8 @@ pub(super) struct SharedLease {
     confirmed_ns: AtomicU64,
     min_clock_offset_ms: AtomicI64,
     max_clock_offset_ms: AtomicI64,
+    /// How many of its slots have been fenced.
+    pub fenced_count: AtomicU64,
     waiters: CachePadded<Waiters>,
     /// Each makes a link send a periodic renewal now.
     renewal_triggers: Vec<Arc<Notify>>,
@@ -59,6 +61,7 @@ impl SharedLease {
             confirmed_ns: AtomicU64::new(confirmed_time.0),
             min_clock_offset_ms: AtomicI64::new(UNKNOWN_CLOCK_OFFSET_MS),
             max_clock_offset_ms: AtomicI64::new(UNKNOWN_CLOCK_OFFSET_MS),
+            fenced_count: AtomicU64::new(0),
             waiters: CachePadded::default(),
             renewal_triggers,
             round_trigger,

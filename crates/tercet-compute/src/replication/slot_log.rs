@@ -117,7 +117,12 @@ impl SlotLog {
     #[inline]
     pub fn poll_capacity(&self, waker: &Waker) -> Poll<Result<(), NoQuorum>> {
         ready!(self.poll_commit(self.blocking_lsn.load(Relaxed), waker)).map_err(|_| NoQuorum)?;
-        self.gate.poll_capacity(waker)
+        self.gate.poll_capacity(false, waker)
+    }
+
+    /// Also pending while any replica lags, which only a bulk load waits for.
+    pub fn poll_bulk_capacity(&self, waker: &Waker) -> Poll<Result<(), NoQuorum>> {
+        self.gate.poll_capacity(true, waker)
     }
 
     /// Waits until a large record of `length` bytes would not congest the replica set. Hold the
@@ -261,11 +266,25 @@ impl SlotLog {
         if self.status() == SlotStatus::Fenced { Poll::Ready(Err(Fenced)) } else { lease.map(Ok) }
     }
 
+    pub fn shares_lease(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.lease, &other.lease)
+    }
+
+    /// Grows when any slot with this lease is fenced, before the lease can outlive that slot's part in it.
+    pub fn count_fenced_peers(&self) -> u64 {
+        self.lease.fenced_count.load(Acquire)
+    }
+
     /// Whether the reply to a request that logs nothing must wait for [`Self::poll_confirmation`].
     /// Call it before [`Self::poll_lease`], which checks that the lease still covers this slot.
     #[inline]
     pub fn needs_confirmation(&self, arrival: Time) -> bool {
         self.lease.needs_confirmation(arrival)
+    }
+
+    /// When the lease's last renewal was sent. Call it before [`Self::poll_lease`].
+    pub fn get_renewal_time(&self) -> Time {
+        self.lease.get_renewal_time()
     }
 
     /// Starts the round trip that [`Self::poll_confirmation`] awaits, before earlier replies are sent.
@@ -318,6 +337,7 @@ impl SlotLog {
         self.status.store(status);
         wakers.extend(waiters.drain(..).map(|waiter| waiter.1));
         if status == SlotStatus::Fenced {
+            self.lease.fenced_count.fetch_add(1, Release);
             self.lease.take_waiters(wakers);
         }
     }

@@ -62,6 +62,8 @@ pub(crate) struct MemoryBudget {
     table_bytes: AtomicU64,
     /// The tables of slots that other nodes own.
     pub(super) followed_bytes: Arc<AtomicU64>,
+    /// The hot keys that those tables should hold.
+    pub(super) selected_bytes: Arc<AtomicU64>,
     /// The estimated size of the large keys that are being built.
     pub(super) loading_bytes: Arc<AtomicU64>,
     pub(super) working: WorkingMemory,
@@ -78,6 +80,7 @@ impl MemoryBudget {
             refusal_bytes: calculate_share(limit_bytes, REFUSAL_LIMIT_PERCENT).into(),
             table_bytes: AtomicU64::new(0),
             followed_bytes: Arc::default(),
+            selected_bytes: Arc::default(),
             loading_bytes: Arc::default(),
             working: WorkingMemory::new(capacity_bytes),
             is_eviction_futile: AtomicBool::new(false),
@@ -187,6 +190,7 @@ impl MemoryBudget {
             limit_bytes: self.limit_bytes(),
             used_bytes,
             followed_bytes: self.followed_bytes.load(Relaxed),
+            selected_bytes: self.selected_bytes.load(Relaxed),
             excess_bytes: used_bytes.saturating_sub(self.get_share(LOADING_LIMIT_PERCENT)),
             is_eviction_futile: self.is_eviction_futile(),
         }

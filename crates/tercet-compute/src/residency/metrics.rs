@@ -9,10 +9,16 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tercet_residency::FetchError;
 
+#[derive(Default)]
+struct RecentFetches {
+    total_latency: Duration,
+    answered_count: u32,
+    has_refusal: bool,
+}
+
 pub(super) struct Metrics {
     fetch_duration: Histogram,
-    /// The sum and the count since the last [`Self::take_mean_fetch_latency`].
-    recent_fetches: Mutex<(Duration, u32)>,
+    recent_fetches: Mutex<RecentFetches>,
     pub overloaded_fetches: Counter,
     pub replica_fetches: Counter,
     pub loaded_bytes: Counter,
@@ -22,6 +28,7 @@ pub(super) struct Metrics {
     pub excess_large_keys: Gauge,
     pub followed_bytes: Gauge,
     pub followed_hot_keys: Gauge,
+    pub excess_hot_keys: Gauge,
     pub missing_hot_keys: Gauge,
     pub published_hot_keys: Gauge,
 }
@@ -48,6 +55,7 @@ impl Metrics {
             excess_large_keys,
             followed_bytes,
             followed_hot_keys,
+            excess_hot_keys,
             missing_hot_keys,
             published_hot_keys,
         ] = [
@@ -62,6 +70,7 @@ impl Metrics {
             ),
             ("followed_bytes", "Memory that holds slots of other nodes"),
             ("followed_hot_keys", "Hot keys of other nodes' slots that this node should hold"),
+            ("excess_hot_keys", "Hot keys that this node omits as a successor, for lack of memory"),
             ("missing_hot_keys", "Hot keys of followed or claimed slots that are not loaded yet"),
             ("published_hot_keys", "Hot keys in the lists that this node has last published"),
         ]
@@ -82,6 +91,7 @@ impl Metrics {
             excess_large_keys,
             followed_bytes,
             followed_hot_keys,
+            excess_hot_keys,
             missing_hot_keys,
             published_hot_keys,
         }
@@ -89,16 +99,19 @@ impl Metrics {
 
     pub fn record_fetch(&self, latency: Duration, error: Option<&FetchError>) {
         self.fetch_duration.observe(latency.as_secs_f64());
+        let recent = &mut *self.recent_fetches.lock();
         if error == Some(&FetchError::Overloaded) {
             self.overloaded_fetches.inc();
-            return;
+            recent.has_refusal = true;
+        } else {
+            recent.total_latency += latency;
+            recent.answered_count += 1;
         }
-        let (sum, count) = &mut *self.recent_fetches.lock();
-        (*sum, *count) = (*sum + latency, *count + 1);
     }
 
-    pub fn take_mean_fetch_latency(&self) -> Option<Duration> {
-        let (sum, count) = std::mem::take(&mut *self.recent_fetches.lock());
-        sum.checked_div(count)
+    /// Returns the mean latency of the answered fetches since the last call, and whether any was refused.
+    pub fn take_recent_fetches(&self) -> (Option<Duration>, bool) {
+        let recent = std::mem::take(&mut *self.recent_fetches.lock());
+        (recent.total_latency.checked_div(recent.answered_count), recent.has_refusal)
     }
 }

@@ -164,6 +164,7 @@ impl ResidencyManager {
                 listing_interval: LISTING_INTERVAL,
                 hot_set_percent: config.ownership.hot_set_percent,
                 followed_bytes: memory.followed_bytes.clone(),
+                selected_bytes: memory.selected_bytes.clone(),
                 loading_bytes: memory.loading_bytes.clone(),
                 followed_tables: Arc::default(),
             },
@@ -253,8 +254,9 @@ impl ResidencyManager {
         sorted.sort_unstable();
         *self.reader.round_trips.lock() = BTreeMap::from_iter(round_trips);
         let lease_renewal = sorted.get(sorted.len() / 2).copied();
-        let fetch = self.metrics.take_mean_fetch_latency();
-        let sample = LatencySample { commit, fetch, lease_renewal };
+        let (fetch, has_refusal) = self.metrics.take_recent_fetches();
+        let is_overloaded = has_refusal && self.get_status().is_cold;
+        let sample = LatencySample { commit, fetch, lease_renewal, is_overloaded };
         self.reader.pacer.lock().adapt_rate(read_time(), sample);
     }
 
@@ -269,6 +271,7 @@ impl ResidencyManager {
         self.metrics.excess_large_keys.set(excess_count.into());
         self.metrics.cold_large_keys.set((status.cold_large_key_count + excess_count).into());
         self.metrics.followed_hot_keys.set(status.followed_hot_key_count as i64);
+        self.metrics.excess_hot_keys.set(status.excess_hot_key_count as i64);
         self.metrics.missing_hot_keys.set(status.missing_hot_key_count as i64);
         self.metrics.published_hot_keys.set(status.published_hot_key_count as i64);
         self.metrics.followed_bytes.set(self.get_memory_status().followed_bytes as i64);

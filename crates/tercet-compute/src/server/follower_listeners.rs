@@ -2,14 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::net::TcpListener;
+use std::time::Duration;
+
+use tokio::time::timeout;
 
 use super::bind_socket;
 use crate::config::replace_port;
 use crate::node::Node;
 use crate::replica_endpoint::EndpointRole;
+use crate::replication::read_time;
 
 /// Another process can take a free port before it is bound by its number.
 const MAX_BIND_COUNT: usize = 3;
+/// A port can become free without a change of the topology.
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Passes each new socket to `accept_on`.
 pub(super) async fn open_follower_ports(
@@ -32,8 +38,7 @@ pub(super) async fn open_follower_ports(
         Some(number)
     };
     let mut topologies = node.controller.watch_topology();
-    topologies.mark_changed();
-    while topologies.changed().await.is_ok() {
+    loop {
         let topology = topologies.borrow_and_update().clone();
         let mut primaries = topology.list_followed_primaries(own_id);
         // A library that prefers replicas would otherwise leave the owner's zone.
@@ -42,10 +47,13 @@ pub(super) async fn open_follower_ports(
         }
         let listed_replicas = topology.list_read_replicas(own_id);
         let ports = &node.ownership.follower_ports;
-        let primaries = ports.assign_ports(primaries, &listed_replicas, open_port);
+        let primaries = ports.assign_ports(read_time(), primaries, &listed_replicas, open_port);
         if !primaries.is_subset(&reported_primaries) {
             tracing::warn!(?primaries, "no port of --follower-ports is free for a read replica");
         }
         reported_primaries = primaries;
+        if let Ok(Err(_)) = timeout(RETRY_INTERVAL, topologies.changed()).await {
+            return;
+        }
     }
 }

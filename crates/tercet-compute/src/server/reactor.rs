@@ -64,7 +64,7 @@ struct Entry {
     events: EventFlags,
     /// Indexed by [`Queue`].
     is_queued: [bool; 3],
-    /// The round that last put it in [`Queue::Ready`].
+    /// What last put it in [`Queue::Ready`] happened no earlier than this.
     ready_time: Time,
     coalescing_deadline: Option<Instant>,
     affinity: Affinity,
@@ -96,7 +96,10 @@ pub(super) struct Reactor {
     timer: Pin<Box<Sleep>>,
     is_sleeping: bool,
     is_overloaded: bool,
+    is_shedding: bool,
     round_time: Time,
+    /// The events that the kernel has are no older than this.
+    collection_time: Time,
     /// Until then, an overloaded loop starts no request while a script is running.
     script_time_end: Time,
     batch_scheduler: BatchScheduler,
@@ -129,7 +132,9 @@ impl Reactor {
             timer: Box::pin(sleep(Duration::ZERO)),
             is_sleeping: false,
             is_overloaded: false,
+            is_shedding: false,
             round_time: read_time(),
+            collection_time: read_time(),
             script_time_end: Time(0),
             batch_scheduler: worker.node.ownership.replicator.create_batch_scheduler(),
         }
@@ -153,8 +158,8 @@ impl Reactor {
         let now = Instant::now();
         self.expire_coalescing_deadlines(now);
         // An overloaded loop starts no request until that queue is empty, so it must not grow meanwhile.
-        let is_shedding = self.is_overloaded || !self.deferred_connections.is_empty();
-        if !is_shedding || self.queues[Queue::Woken as usize].is_empty() {
+        let is_overloaded = self.is_overloaded || !self.deferred_connections.is_empty();
+        if !is_overloaded || self.queues[Queue::Woken as usize].is_empty() {
             self.wake_queue.take_woken(&mut self.woken_indexes);
         }
         for position in 0..self.woken_indexes.len() {
@@ -166,7 +171,7 @@ impl Reactor {
         let coalescing_deadline =
             now + self.batch_scheduler.estimate_commit_delay() + COALESCING_TIMEOUT;
         self.batch_scheduler.start_round(self.is_sleeping);
-        if is_shedding {
+        if is_overloaded {
             self.serve_overloaded_round(context, coalescing_deadline);
         } else {
             self.serve_queue(Queue::Woken, coalescing_deadline);
@@ -174,6 +179,7 @@ impl Reactor {
             self.serve_queue(Queue::HungUp, coalescing_deadline);
         }
         record_backlog(has_more_input || !self.queues[Queue::Ready as usize].is_empty());
+        self.batch_scheduler.record_woken_count(self.queues[Queue::Woken as usize].len());
         let next_round = self.batch_scheduler.finish_round(is_idle);
         self.is_sleeping = !has_more_input
             && self.deferred_connections.is_empty()
@@ -248,16 +254,12 @@ impl Reactor {
                 let epoll::Event { flags, data, .. } = self.events[position];
                 if let Some(entry) = self.entries.get_mut(data.u64() as usize) {
                     let has_hung_up = flags.contains(EventFlags::RDHUP);
-                    if has_hung_up
-                        && self.is_overloaded
-                        && entry.events.contains(EventFlags::IN)
-                        && let Phase::Open(connection) = &mut entry.phase
-                    {
-                        connection.session.report_abandoned_input();
+                    if has_hung_up && self.is_overloaded {
+                        entry.handle_abandonment();
                     }
                     entry.events |= flags;
                     let queue = if has_hung_up { Queue::HungUp } else { Queue::Ready };
-                    self.schedule(data.u64() as usize, queue);
+                    self.schedule_since(data.u64() as usize, queue, self.collection_time);
                 }
             }
             self.events.clear();
@@ -265,6 +267,7 @@ impl Reactor {
                 return true;
             }
         }
+        self.collection_time = self.round_time;
         false
     }
 
@@ -277,12 +280,17 @@ impl Reactor {
 
     #[inline]
     fn schedule(&mut self, index: usize, queue: Queue) {
+        self.schedule_since(index, queue, self.round_time);
+    }
+
+    #[inline]
+    fn schedule_since(&mut self, index: usize, queue: Queue, ready_time: Time) {
         if let Some(entry) = self.entries.get_mut(index)
             && !std::mem::replace(&mut entry.is_queued[queue as usize], true)
         {
             self.queues[queue as usize].push_back(index);
             if queue == Queue::Ready {
-                entry.ready_time = self.round_time;
+                entry.ready_time = ready_time;
             }
         }
     }
@@ -377,10 +385,13 @@ impl Reactor {
         let Phase::Open(connection) = &mut entry.phase else {
             unreachable!("connection {index} closed during its turn");
         };
-        let result = connection.finish_turn(&self.read_buffer[input_range]);
+        let result = connection.finish_turn(&self.read_buffer[input_range.clone()]);
         self.batch_scheduler.record_queue_delay(connection.session.queue_delay);
         if std::mem::take(&mut connection.has_sent_output) {
             entry.coalescing_deadline = None;
+            if self.is_shedding && input_range.is_empty() {
+                connection.session.report_service_time();
+            }
         }
         if entry.coalescing_deadline.is_none() && connection.session.is_coalescing() {
             entry.coalescing_deadline = Some(coalescing_deadline);

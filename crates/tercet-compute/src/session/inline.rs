@@ -89,7 +89,7 @@ impl Batch {
                 node.slots.try_admit(slot, access, self.arrival, waker)
             }
         };
-        let mut locked = admission.ok()?;
+        let mut locked = admission.ok()?.pace_bulk_load(access, &state.client).ok()?;
         if access != Access::Read {
             let arrival = self.arrival.monotonic;
             if state.is_in_retry_window(slot, arrival) {

@@ -46,8 +46,9 @@ impl SessionState {
         }
         let mut wait = SlotWait::default();
         loop {
+            let admission = node.slots.try_admit(slot, access, self.arrival, &self.client.waker);
             let admission_error =
-                match node.slots.try_admit(slot, access, self.arrival, &self.client.waker) {
+                match admission.and_then(|locked| locked.pace_bulk_load(access, &self.client)) {
                     Ok(mut locked) => {
                         if access != Access::Read {
                             let arrival = self.arrival.monotonic;

@@ -9,6 +9,7 @@ use tercet_resp::RequestParser;
 
 use super::parking::abandon_requests;
 use super::{Session, SessionState};
+use crate::event_loops::record_queue_delay;
 use crate::replication::read_time;
 use crate::statistics::Total;
 use crate::worker::LongTimeSlice;
@@ -18,12 +19,19 @@ impl Session {
     #[inline]
     pub fn admit_input(&mut self, queue_delay: Duration, is_drained: bool) -> Admission {
         self.queue_delay = queue_delay;
-        self.worker.load_shedder.borrow_mut().admit_input(QueuedInput {
+        let is_idle = self.input.is_empty() && self.is_idle();
+        let input = QueuedInput {
             queue_delay,
             output_time: self.output_time,
-            is_whole_backlog: is_drained && self.input.is_empty() && self.is_idle(),
+            is_whole_backlog: is_drained && is_idle,
             is_closed: self.client.has_hung_up(),
-        })
+        };
+        let mut shedder = self.worker.load_shedder.borrow_mut();
+        if let Some(state) = self.state.as_mut().filter(|_| is_idle) {
+            state.send_time = shedder.estimate_send_time(input);
+            record_queue_delay(queue_delay);
+        }
+        shedder.admit_input(input)
     }
 
     /// [`Self::advance`] with the result of [`Self::admit_input`].
@@ -58,10 +66,20 @@ impl Session {
     }
 
     /// Call if the client has closed a connection whose input is waiting for its turn. That turn may
-    /// come much later, and would overestimate the client's timeout.
-    pub fn report_abandoned_input(&mut self) {
+    /// come much later, and would overestimate the client's timeout. The input arrived after `ready_time`.
+    pub fn report_abandoned_input(&mut self, ready_time: Time) {
         if !std::mem::replace(&mut self.is_hangup_reported, true) {
-            self.worker.load_shedder.borrow_mut().record_abandonment(self.output_time);
+            let send_time = self.output_time.max(ready_time);
+            self.worker.load_shedder.borrow_mut().record_abandonment(send_time);
+        }
+    }
+
+    /// Call after a turn that has sent replies to input of an earlier turn.
+    #[cold]
+    pub fn report_service_time(&self) {
+        if self.input.is_empty() && self.is_idle() {
+            let service_time = self.output_time.duration_since(self.arrival.monotonic);
+            self.worker.load_shedder.borrow_mut().record_service_time(service_time);
         }
     }
 
@@ -127,7 +145,7 @@ impl Session {
 impl SessionState {
     /// Call each time that the uncommitted writes of others keep `slot` from admitting a write.
     pub(super) fn check_congested_wait(&mut self, slot: Slot) -> CommandResult {
-        let waiting_time = read_time().duration_since(self.start_time);
+        let waiting_time = read_time().duration_since(self.send_time);
         let mut shedder = self.worker.load_shedder.borrow_mut();
         let (is_single_request, statistics) = (self.is_single_request, self.worker.statistics);
         let (pipeline, host) = self.borrow_pipeline();
@@ -144,7 +162,7 @@ impl SessionState {
     /// Call after each such wait.
     pub(super) fn report_congested_wait(&self) {
         if self.client.has_hung_up() {
-            let waiting_time = read_time().duration_since(self.start_time);
+            let waiting_time = read_time().duration_since(self.send_time);
             self.worker.load_shedder.borrow_mut().record_client_timeout(waiting_time);
         }
     }

@@ -67,6 +67,8 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub earlier_arrival: ClockReading,
     /// When the current request was dispatched.
     pub(super) start_time: Time,
+    /// When the socket received the first input after the connection was last idle.
+    pub(super) send_time: Time,
     /// The connection had not been reset at this time.
     pub(super) reset_check_time: Time,
     /// A write that arrived before this time has waited, and must poll the socket before it executes.
@@ -139,6 +141,7 @@ impl SessionState {
             arrival: read_clocks(),
             earlier_arrival: read_clocks(),
             start_time: Time(0),
+            send_time: read_clocks().monotonic,
             reset_check_time: Time(0),
             last_wait_time: Cell::new(Time(0)),
             pipeline,
@@ -164,7 +167,16 @@ impl SessionState {
     }
 
     pub fn set_user(&mut self, user: Arc<User>, is_authenticated: bool) {
+        if let Some((tracker, _)) = &self.tracking {
+            tracker.set_user(user.clone());
+        }
+        let is_subscribed = self.client.is_subscribed();
         let mut details = self.client.details.lock();
+        if is_subscribed {
+            details.subscriber_names.insert(self.user.name.clone());
+        } else {
+            details.subscriber_names.clear();
+        }
         details.user_name.clone_from(&user.name);
         details.has_authenticated |= is_authenticated;
         (self.user, self.is_authenticated) = (user, is_authenticated);

@@ -9,6 +9,7 @@ use tercet_log::{Slot, Time};
 
 use super::lock::TaskLockGuard;
 use super::{OwnedSlot, Preemption, SlotState, Slots};
+use crate::clients::Client;
 use crate::replication::{ClockReading, SlotStatus};
 
 /// What a command may do to a slot, in ascending order of requirements.
@@ -115,6 +116,15 @@ impl LockedSlot {
         waker: &Waker,
     ) -> Result<Self, AdmissionError> {
         self.check_status(access, waker)?.check_lease(arrival, waker)
+    }
+
+    /// Makes a write of a bulk load wait for the slot's slowest replica.
+    #[inline]
+    pub fn pace_bulk_load(self, access: Access, client: &Client) -> Result<Self, AdmissionError> {
+        let must_wait = access != Access::Read
+            && client.get_profile().is_bulk_load
+            && self.log.poll_bulk_capacity(&client.waker).is_pending();
+        if must_wait { Err(AdmissionError::Congested) } else { Ok(self) }
     }
 
     #[inline]

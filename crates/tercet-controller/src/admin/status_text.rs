@@ -72,6 +72,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
     };
     let sections = [
         Some(summary),
+        status.write_refusal.clone(),
         Some(match &status.upgrade {
             Some(upgrade) => {
                 format!("The cluster version is {}. {upgrade}", status.cluster_version)
@@ -81,6 +82,10 @@ pub fn format_status(status: &ClusterStatus) -> String {
         Some(status.backup.map_or("No backup has been made.".to_owned(), describe_backup)),
         describe_certificates(status),
         status.has_read_replicas.then(|| describe_read_replicas(status)),
+        (status.excess_hot_key_count > 0).then(|| {
+            let count = status.excess_hot_key_count;
+            format!("Hot keys that do not fit in their successors' --max-memory: {count}.")
+        }),
         status.are_moves_frozen.then(|| super::FROZEN_NOTICE.to_owned()),
         format_list("Problems:", &status.problems),
         format_list("In progress:", &status.activities),
@@ -139,7 +144,7 @@ fn describe_read_replicas(status: &ClusterStatus) -> String {
         pairs.map(|(node, primary)| format!("{} for {}", node.address, primary.address)),
     );
     format_list(
-        "Read replicas that are not listed, because they are loading, slow or down:",
+        "Read replicas that are not listed, because they are loading, slow, down or out of ports:",
         &lines,
     )
     .unwrap_or_else(|| "All read replicas are listed.".to_owned())

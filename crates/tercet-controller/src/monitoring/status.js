@@ -151,6 +151,7 @@ function renderStatus(status) {
   const operationRate = status.compute_nodes.reduce((sum, node) => sum + node.operations_per_second, 0);
   document.getElementById("summary").textContent =
     `Cluster ${status.cluster_id} serves ${formatCount(status.slot_counts.serving)} of 16,384 slots at ${formatCount(operationRate)} ops/s.` +
+    (status.write_refusal ? ` ${status.write_refusal}` : "") +
     (status.are_moves_frozen ? " Moves are frozen." : "") +
     describeVersion(status) +
     describeBackup(status.backup);

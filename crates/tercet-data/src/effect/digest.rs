@@ -197,7 +197,7 @@ impl DigestBuilder {
             ValueView::Stream(stream) => {
                 hash = hash_entries(stream, hash);
                 stream
-                    .encode_groups_as_deltas(|bytes: &[u8]| hash = xxh3_64_with_seed(bytes, hash));
+                    .encode_clients_as_deltas(|bytes: &[u8]| hash = xxh3_64_with_seed(bytes, hash));
             }
         }
         self.digest = self.digest.wrapping_add(hash);

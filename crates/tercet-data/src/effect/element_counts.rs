@@ -1,6 +1,6 @@
 //! Lets storage estimate how much of a collection's history is still live, without replaying it.
 
-use tercet_json::{Collection, Delta, MAX_PACKED_BYTES, Operation, Value};
+use tercet_json::{Collection, Delta, DeltaTarget, MAX_PACKED_BYTES, Operation, Value};
 
 use super::{Effect, Opcode};
 use crate::stream::StreamDelta;
@@ -54,6 +54,9 @@ impl ElementCounts {
                 }
                 _ => return,
             },
+            UpdateJson if matches!(DeltaTarget::decode(body), Some(DeltaTarget::Scalar(_))) => {
+                return;
+            }
             UpdateJson => match Delta::decode(body).map(|delta| delta.operation) {
                 Some(Operation::Replace(value)) => (count_json_items(value), 0),
                 Some(Operation::AddMember { value, .. }) => (1 + count_json_items(value), 0),

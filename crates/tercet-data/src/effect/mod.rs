@@ -14,6 +14,7 @@ pub(crate) mod apply;
 mod change;
 mod digest;
 mod element_counts;
+mod json_deltas;
 mod key_state;
 mod list_deltas;
 mod reducer;

@@ -1,12 +1,14 @@
 //! The merge operator of storage.
 
 use super::apply::{apply_effect, decode_replacement, read_deadline};
+use super::json_deltas::copy_live_deltas;
 use super::list_deltas::ListDeltas;
 use super::{Effect, EffectClass, EffectEncoder, EffectError, Opcode, decode_effects};
 use crate::entry::Entry;
 use crate::value::MAX_PACKED_BYTES;
 
-/// Deltas that follow a replacement are applied in batches of this size.
+/// Deltas that follow a replacement are applied in batches of this size, or of a larger document's,
+/// in which more of them overwrite each other.
 const MAX_FOLD_BYTES: usize = 64 << 10;
 /// Deltas without a replacement are cancelled against each other whenever they have grown by this
 /// much and have doubled.
@@ -87,7 +89,10 @@ impl Reducer {
                     if self.deltas.len() > 2 * self.retained_delta_bytes + DELTA_BATCH_BYTES {
                         self.cancel_deltas(MAX_RETAINED_DELTA_BYTES, emit)?;
                     }
-                } else if self.deltas.len() > MAX_FOLD_BYTES {
+                } else if self.deltas.len() > MAX_FOLD_BYTES
+                    && (effect.opcode != Opcode::UpdateJson
+                        || self.deltas.len() > self.replacement.len())
+                {
                     self.fold_deltas()?;
                 }
             }
@@ -137,10 +142,20 @@ impl Reducer {
         if self.value.is_none() {
             self.value = self.decode_replacement()?;
         }
+        if self.has_json_deltas() {
+            copy_live_deltas(&self.deltas, &mut self.scratch)?;
+            self.deltas.clear();
+            std::mem::swap(&mut self.deltas, &mut self.scratch);
+        }
         decode_effects(&self.deltas)
             .try_for_each(|effect| apply_effect(&mut self.value, effect?))?;
         self.deltas.clear();
         Ok(())
+    }
+
+    /// A key changes its type only by a replacement, so all of `deltas` are for one type.
+    fn has_json_deltas(&self) -> bool {
+        self.deltas.first() == Some(&(Opcode::UpdateJson as u8))
     }
 
     /// Merges the member updates into the replacement if the result is still packed.
@@ -219,6 +234,22 @@ impl Reducer {
         max_retained_bytes: usize,
         emit: &mut impl FnMut(Effect<'_>),
     ) -> Result<(), EffectError> {
+        if self.has_json_deltas() {
+            copy_live_deltas(&self.deltas, &mut self.scratch)?;
+        } else {
+            self.cancel_list_deltas()?;
+        }
+        self.deltas.clear();
+        if self.scratch.len() > max_retained_bytes {
+            emit_all(&mut self.scratch, emit)?;
+        }
+        self.deltas.append(&mut self.scratch);
+        self.retained_delta_bytes = self.deltas.len();
+        Ok(())
+    }
+
+    /// Copies `deltas` to `scratch`, without the pushes and pops that cancel.
+    fn cancel_list_deltas(&mut self) -> Result<(), EffectError> {
         let mut encoder = EffectEncoder::new(&mut self.scratch, self.key_hash, &self.key);
         let mut list_deltas = ListDeltas::default();
         for effect in decode_effects(&self.deltas) {
@@ -234,12 +265,6 @@ impl Reducer {
             }
         }
         list_deltas.flush(&mut encoder);
-        self.deltas.clear();
-        if self.scratch.len() > max_retained_bytes {
-            emit_all(&mut self.scratch, emit)?;
-        }
-        self.deltas.append(&mut self.scratch);
-        self.retained_delta_bytes = self.deltas.len();
         Ok(())
     }
 }

@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 
 use super::{
-    Chunk, ConsumerActivity, ConsumerGroup, Delivery, GroupPosition, Stream, StreamId,
-    StreamMetadata,
+    Chunk, ConsumerActivity, ConsumerGroup, DeduplicationLimits, Delivery, GroupPosition,
+    MessageCounts, Stream, StreamId, StreamMetadata,
 };
 
 /// The most IDs to put in one delta, which keeps its effect small.
@@ -64,6 +64,23 @@ pub enum StreamDelta<'a> {
         group: &'a [u8],
         ids: Cow<'a, [StreamId]>,
     },
+    /// Also removes all messages. This and the later variants need cluster version 6.
+    SetDeduplicationLimits(DeduplicationLimits),
+    /// Maps a producer's message ID to an entry, which need not exist, and counts it. Beyond the
+    /// producer's limit, removes the message with the lowest entry ID.
+    RecordMessage {
+        #[serde(with = "serde_bytes")]
+        producer: &'a [u8],
+        #[serde(with = "serde_bytes")]
+        message: &'a [u8],
+        id: StreamId,
+    },
+    /// Removes the messages with the lowest entry IDs among those before a time.
+    RemoveMessages {
+        before_ms: u64,
+        max_count: usize,
+    },
+    SetMessageCounts(MessageCounts),
 }
 
 impl StreamDelta<'_> {
@@ -138,6 +155,16 @@ impl Stream {
             Acknowledge { group, ref ids } => {
                 self.update_group(group, |group| group.acknowledge_entries(ids))?
             }
+            SetDeduplicationLimits(limits) => {
+                self.deduplication.get_or_insert_default().set_limits(limits)?
+            }
+            RecordMessage { producer, message, id } => {
+                self.deduplication.get_or_insert_default().record_message(producer, message, id)
+            }
+            RemoveMessages { before_ms, max_count } => {
+                self.deduplication.as_mut()?.remove_messages(before_ms, max_count)
+            }
+            SetMessageCounts(counts) => self.deduplication.get_or_insert_default().counts = counts,
         }
         Some(())
     }
@@ -157,11 +184,11 @@ impl Stream {
                 bytes,
             });
         }
-        self.encode_groups_as_deltas(emit);
+        self.encode_clients_as_deltas(emit);
     }
 
-    /// The part of [`Self::encode_as_deltas`] that rebuilds the consumer groups.
-    pub fn encode_groups_as_deltas(&self, mut emit: impl FnMut(&[u8])) {
+    /// The part of [`Self::encode_as_deltas`] that rebuilds the consumer groups and the producers.
+    pub fn encode_clients_as_deltas(&self, mut emit: impl FnMut(&[u8])) {
         let mut emit_delta = |delta: StreamDelta| emit(&delta.encode());
         for (group, state) in &self.groups {
             emit_delta(StreamDelta::SetGroup { group, position: state.position });
@@ -178,6 +205,14 @@ impl Stream {
                 });
             }
         }
+        let Some(state) = self.get_deduplication() else { return };
+        emit_delta(StreamDelta::SetDeduplicationLimits(state.get_limits()));
+        for (producer, messages) in state.get_producers() {
+            for (message, id) in messages.iter_messages() {
+                emit_delta(StreamDelta::RecordMessage { producer, message, id });
+            }
+        }
+        emit_delta(StreamDelta::SetMessageCounts(state.counts));
     }
 
     fn append_entry(&mut self, id: StreamId, items: &[u8]) -> Option<()> {

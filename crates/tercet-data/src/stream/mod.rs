@@ -4,6 +4,7 @@
 //! holds final values (IDs, counts and times), so applying it needs no clock and no command logic.
 
 mod chunk;
+mod deduplication;
 mod delta;
 mod group;
 mod id;
@@ -13,6 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use self::chunk::Chunk;
 pub use self::chunk::{MAX_CHUNK_ENTRY_COUNT, StreamEntry, encode_items};
+pub use self::deduplication::{Deduplication, DeduplicationLimits, MessageCounts, Producer};
 pub use self::delta::{MAX_DELTA_ID_COUNT, MAX_NAME_BYTES, StreamDelta};
 pub use self::group::{
     Consumer, ConsumerActivity, ConsumerGroup, Delivery, GroupPosition, PendingEntry,
@@ -36,6 +38,7 @@ pub struct Stream {
     length: usize,
     metadata: StreamMetadata,
     groups: BTreeMap<Box<[u8]>, ConsumerGroup>,
+    deduplication: Option<Box<Deduplication>>,
     heap_bytes: usize,
     pub(crate) max_block_size: MaxBlockSize,
 }
@@ -56,7 +59,9 @@ impl Stream {
 
     /// Returns an estimate of the allocated bytes in O(1).
     pub fn heap_bytes(&self) -> usize {
-        self.heap_bytes + self.chunks.capacity() * size_of::<Chunk>()
+        self.heap_bytes
+            + self.chunks.capacity() * size_of::<Chunk>()
+            + self.get_deduplication().map_or(0, Deduplication::get_heap_bytes)
     }
 
     pub fn get_metadata(&self) -> StreamMetadata {
@@ -65,6 +70,15 @@ impl Stream {
 
     pub fn get_groups(&self) -> &BTreeMap<Box<[u8]>, ConsumerGroup> {
         &self.groups
+    }
+
+    /// `None` unless a command or a payload has set its limits or recorded a message.
+    pub fn get_deduplication(&self) -> Option<&Deduplication> {
+        self.deduplication.as_deref()
+    }
+
+    pub fn remove_deduplication(&mut self) {
+        self.deduplication = None;
     }
 
     /// Returns the ID of the first entry, or [`StreamId::MIN`] if there is none.

@@ -53,9 +53,11 @@ impl Transaction<'_> {
     pub fn apply_stream_delta(&mut self, key: &[u8], delta: &[u8]) -> Result<()> {
         let mut writer = self.open_writer(key, ValueType::Stream)?;
         writer.record_undo(|entry| match entry.view(&[]) {
-            // Copying the trees of a consumer group would cost more than the command.
+            // Copying the trees of a consumer group or a producer would cost more than the command.
             ValueView::Stream(stream)
-                if stream.heap_bytes() <= MAX_PACKED_BYTES && stream.get_groups().is_empty() =>
+                if stream.heap_bytes() <= MAX_PACKED_BYTES
+                    && stream.get_groups().is_empty()
+                    && stream.get_deduplication().is_none() =>
             {
                 Undo::PreImage(Some(entry.clone()))
             }

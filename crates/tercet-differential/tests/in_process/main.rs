@@ -6,8 +6,7 @@ use tercet_differential::{
 };
 use tercet_resp::{Protocol, Value};
 
-const LATER_COMMANDS: &str =
-    "blmovem bzmove delex digest increx lmovem msetex xackdel xdelex xnack zmove zmovemember";
+const LATER_COMMANDS: &str = "blmovem bzmove delex digest increx lmovem msetex xackdel xcfgset xdelex xidmprecord xnack zmove zmovemember";
 
 #[test]
 fn every_data_command_matches_its_reference() {
@@ -63,6 +62,12 @@ fn sort_parses_numbers_as_redis_does() {
 fn parse_command_info(reply: &[u8]) -> Option<Vec<Value>> {
     let reply = Value::parse(reply).unwrap()?.0;
     let mut fields = reply.as_array()?[0].as_array()?[..9].to_vec();
+    // Later releases of Redis have this flag too.
+    if let [name, _, Value::Set(flags), ..] = &mut fields[..]
+        && name.as_str() == Some("client|reply")
+    {
+        flags.retain(|flag| flag.as_str() != Some("no_multi"));
+    }
     let Value::Set(key_specs) = &mut fields[8] else {
         panic!("no key specifications in {reply:?}")
     };
@@ -79,7 +84,7 @@ fn is_later_option(argument: &Value) -> bool {
     match get_text("token") {
         Some("COUNT") => get_text("type") == Some("pure-token"),
         Some(token) => {
-            "ANDOR BYPOLYGON CLAIM DIFF DIFF1 IFDEQ IFDNE IFEQ IFNE KEEPREF MAXAGE NOVALUES ONE"
+            "ANDOR BYPOLYGON CLAIM DIFF DIFF1 IDMPAUTO IFDEQ IFDNE IFEQ IFNE KEEPREF MAXAGE NOVALUES ONE"
                 .split(' ')
                 .any(|option| option == token)
         }

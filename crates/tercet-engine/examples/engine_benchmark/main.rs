@@ -19,6 +19,8 @@ use workload::{Generator, HASHER, LARGE_KEY, Workload, format_session_key};
 
 type Engine = tercet_engine::Engine<LocalFileSystem>;
 
+const SCAN_COUNT: usize = 3;
+
 #[derive(Parser)]
 struct Arguments {
     workload: Workload,
@@ -29,6 +31,9 @@ struct Arguments {
     log_bytes: u64,
     #[arg(long, default_value_t = 0)]
     checkpoint_min_tail_bytes: u64,
+    /// A smaller one leaves more sections.
+    #[arg(long, default_value_t = EngineConfig::default().memtable_bytes)]
+    memtable_bytes: u64,
     /// Records per WAL write.
     #[arg(long, default_value_t = 256)]
     batch_size: usize,
@@ -43,6 +48,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let fs = LocalFileSystem::new(&directory)?;
     let config = EngineConfig {
         checkpoint_min_tail_bytes: arguments.checkpoint_min_tail_bytes,
+        memtable_bytes: arguments.memtable_bytes,
         ..EngineConfig::default()
     };
     let open_engine = |label| {
@@ -54,7 +60,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     measure_writes(&arguments, engine, writer)?;
     let (engine, _) = open_engine("recovery")?;
     measure_fetches(&arguments, &engine);
-    measure_scan(&arguments, &engine);
+    (0..SCAN_COUNT).for_each(|_| measure_scan(&arguments, &engine));
     Ok(())
 }
 
@@ -196,6 +202,7 @@ fn measure_fetches(arguments: &Arguments, engine: &Engine) {
 fn measure_scan(arguments: &Arguments, engine: &Engine) {
     let Arguments { workload, scan_thread_bits, .. } = *arguments;
     let byte_count = &AtomicU64::new(0);
+    let initial_read_bytes = engine.get_statistics().run_read_bytes_total;
     let (cpu_start, start) = (read_cpu_time(ClockId::ProcessCPUTime), Instant::now());
     thread::scope(|scope| {
         for index in 0..1u16 << scan_thread_bits {
@@ -225,7 +232,7 @@ fn measure_scan(arguments: &Arguments, engine: &Engine) {
     println!(
         "scan: {} MB sent, {} MB read, in {:.2?} with {:.2?} CPU",
         byte_count.load(Ordering::Relaxed) / 1_000_000,
-        engine.get_statistics().run_read_bytes_total / 1_000_000,
+        (engine.get_statistics().run_read_bytes_total - initial_read_bytes) / 1_000_000,
         start.elapsed(),
         read_cpu_time(ClockId::ProcessCPUTime) - cpu_start,
     );

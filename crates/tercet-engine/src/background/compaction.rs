@@ -57,6 +57,7 @@ impl<F: FileSystem> Engine<F> {
         let step = planner.plan_step(&slots, &config, policy, &workspace);
         drop(slots);
         shared.counters.live_bytes.set(planner.live_bytes);
+        shared.has_sparse_files.store(planner.has_sparse_files, Ordering::Relaxed);
         let Some(step) = step else {
             shared.backlog.clear();
             return Ok(false);

@@ -28,6 +28,8 @@ const UPDATE_LIMITS: SectionLimits = SectionLimits { long: 4, max: 6 };
 const TOTAL_LIMITS: SectionLimits = SectionLimits { long: 7, max: 8 };
 /// The sweep for space skips a slot whose garbage is below this fraction of its own budget.
 const MIN_GARBAGE_DIVISOR: u64 = 4;
+/// Files are sparse if their dead sections exceed this fraction of the live ones.
+const SPARSE_FILES_DIVISOR: u64 = 16;
 /// An estimate is trusted if this percentage of it was garbage.
 const MIN_ACCURACY_PERCENT: u64 = 50;
 /// Merges have priority, but under overload they would leave no time to free space.
@@ -208,6 +210,10 @@ pub struct Planner {
     probe_bytes: u64,
     /// The size of the data without garbage, as of the last plan.
     pub live_bytes: u64,
+    /// Dead sections took much space at the last plan.
+    pub has_sparse_files: bool,
+    /// A sweep has started since the disk became full.
+    is_reclaiming_all: bool,
 }
 
 impl Planner {
@@ -237,9 +243,16 @@ impl Planner {
             (usage.dead_bytes + garbage_bytes).saturating_sub(config.memtable_bytes);
         let backlog_percent =
             backlog_bytes * 100 / compute_budget(self.live_bytes, config, SpacePolicy::Busy);
-        if let Some(tasks) = workspace.plan_copies(slots) {
+        self.has_sparse_files = usage.dead_bytes > usage.section_bytes / SPARSE_FILES_DIVISOR;
+        // A sweep takes more space until it ends. What snapshots or removals have left is freed sooner.
+        let prefers_copies = usage.is_disk_full && !self.is_reclaiming_all && self.has_sparse_files;
+        if (prefers_copies || !workspace.has_room_for_sweep())
+            && let Some(tasks) = workspace.plan_copies(slots)
+        {
+            self.is_reclaiming_all &= usage.is_disk_full;
             return Some(Step::new(tasks, backlog_percent));
         }
+        self.is_reclaiming_all = usage.is_disk_full;
         // Folds alternate with other work, and a full disk has no room for second copies.
         let can_fold = policy != SpacePolicy::ReclaimAll;
         let plan_folds = |planner: &mut Self| {

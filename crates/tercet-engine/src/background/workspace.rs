@@ -68,11 +68,12 @@ impl Workspace {
         self.max_output_bytes.min((input_bytes as f64 * share) as u64)
     }
 
-    /// Empties the files with the highest share of dead sections, if the sweep has no room.
+    pub fn has_room_for_sweep(&self) -> bool {
+        self.can_copy_file_after(self.get_step_bytes())
+    }
+
+    /// Empties the files with the highest share of dead sections.
     pub fn plan_copies<F: FileSystem>(&self, slots: &Slots<F>) -> Option<Vec<Task<F>>> {
-        if self.can_copy_file_after(self.get_step_bytes()) {
-            return None;
-        }
         let mut files = BTreeMap::new();
         for section in slots.iter().flatten().filter(|section| section.run.get_dead_bytes() > 0) {
             let (_, byte_count) = files.entry(section.run.id).or_insert((&section.run, 0));

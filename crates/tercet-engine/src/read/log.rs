@@ -123,17 +123,19 @@ impl<F: FileSystem> Engine<F> {
         output.emit_items();
     }
 
-    /// Appends the slot's records from `first_lsn` to `last_lsn` to `output`, unless some are not in
-    /// memory or they exceed `max_bytes`.
+    /// Appends the slot's records from `first_lsn` to `last_lsn` or the log's end to `output`, unless some
+    /// are not in memory or they exceed `max_bytes`. Returns whether it has appended any.
     pub fn copy_recent_records(
         &self,
         slot: Slot,
         (first_lsn, last_lsn): (Lsn, Lsn),
         max_bytes: usize,
         output: &mut Vec<u8>,
-    ) {
-        let range = (first_lsn.saturating_sub(1), last_lsn);
-        self.shared.slots.lock(slot).memtable.copy_records(range, max_bytes, output);
+    ) -> bool {
+        let (mut data, length) = (self.shared.slots.lock(slot), output.len());
+        let range = (first_lsn.saturating_sub(1), last_lsn.min(data.state.log.last_lsn));
+        data.memtable.copy_records(range, max_bytes, output);
+        output.len() > length
     }
 
     /// Completes the slot's read, or else returns the range that must first be read from the WAL.

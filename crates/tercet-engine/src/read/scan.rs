@@ -13,7 +13,7 @@ use crate::fs::FileSystem;
 use crate::memtable::MemtableSnapshot;
 use crate::merge::{EffectSink, merge_cursors};
 use crate::pacer::Pacer;
-use crate::run::{Cursor, CursorPool, Section};
+use crate::run::{Cursor, CursorPool, Section, SlotPlan};
 use crate::selection::Selection;
 
 /// Which part of which state of a slot to read.
@@ -97,6 +97,16 @@ impl<F: FileSystem> Engine<F> {
 }
 
 impl<F: FileSystem> Scanner<F> {
+    /// Announces the slots of all its scans. It then reads nothing that follows them in a file, which
+    /// for small slots in many files would be most of the bytes (`journal/storage-amplification.md`).
+    pub fn plan_slots(&mut self, slots: impl ExactSizeIterator<Item = Slot> + Clone) {
+        let (slot_count, bounds) = (slots.len(), slots.clone().min().zip(slots.max()));
+        self.pool.plan = bounds.map(|(first_slot, last_slot)| SlotPlan {
+            last_slot,
+            is_dense: 2 * slot_count > usize::from(last_slot - first_slot),
+        });
+    }
+
     /// Emits `Effects` and `LargeKey` items, then `SnapshotEnd`. After an error, the items emitted
     /// so far are void. If `emit` returns `Break`, the scan ends with `Ok`.
     pub fn scan(

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tercet_data::effect::{Effect, Opcode};
-use tercet_log::HashRange;
+use tercet_log::{HashRange, Slot};
 
 use super::block::{HEADER_LENGTH, decode_block};
 use super::file::{MAX_RETAINED_BYTES, MIN_READAHEAD_BYTES};
@@ -13,7 +13,8 @@ use crate::fs::FileSystem;
 use crate::pacer::Pacer;
 use crate::selection::{IndexKey, Selection};
 
-const MAX_POOLED_BUFFER_COUNT: usize = 32;
+/// A level can have this many files, each with sections of the same slots.
+const MAX_POOLED_BUFFER_COUNT: usize = 64;
 const MAX_POOLED_BLOCK_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
@@ -21,6 +22,16 @@ struct Buffers {
     direct: ReadBuffer,
     /// The uncompressed current block.
     block: Vec<u8>,
+    /// Where the run's sections of the planned slots end.
+    planned_end: Option<u64>,
+}
+
+/// The slots that a reader will scan in ascending order.
+#[derive(Clone, Copy)]
+pub struct SlotPlan {
+    pub last_slot: Slot,
+    /// They are most of the slots between the first and the last.
+    pub is_dense: bool,
 }
 
 /// Keeps each run's readahead between cursors, so that scanning consecutive small slots reads
@@ -33,6 +44,8 @@ pub struct CursorPool {
     pub max_readahead_bytes: usize,
     /// The reader goes through whole sections, and opens each selection twice.
     pub is_rereading: bool,
+    /// Without it, the readahead of a whole section is bounded only by its file.
+    pub plan: Option<SlotPlan>,
     pub pacer: Pacer,
 }
 
@@ -49,6 +62,7 @@ impl CursorPool {
             None if self.buffers.len() >= MAX_POOLED_BUFFER_COUNT => {
                 let (_, mut buffers) = self.buffers.pop_front().unwrap_or_default();
                 buffers.direct.invalidate();
+                buffers.planned_end = None;
                 buffers
             }
             None => Buffers::default(),
@@ -64,6 +78,14 @@ impl CursorPool {
         buffers.direct.max_readahead_bytes = self.max_readahead_bytes;
         buffers.direct.readahead_end =
             if selection == Selection::ALL || self.is_rereading { u64::MAX } else { extent.end };
+        if let Some(plan) = self.plan.filter(|_| selection == Selection::ALL) {
+            let find_end = || section.run.find_data_end(plan.last_slot);
+            buffers.direct.readahead_end =
+                extent.end.max(*buffers.planned_end.get_or_insert_with(find_end));
+            if plan.is_dense {
+                buffers.direct.min_readahead_bytes = self.max_readahead_bytes;
+            }
+        }
         buffers.direct.retained_start = if self.is_rereading { extent.start } else { u64::MAX };
         let mut cursor = Cursor {
             is_complete: section.base_lsn == 0,

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tercet_data::effect::{Effect, decode_effects};
+use tercet_log::Slot;
 
 use super::block::{self, HEADER_LENGTH};
 use super::format_1::{self, PartitionFilters};
@@ -131,6 +132,12 @@ impl<F: FileSystem> Run<F> {
 
     pub fn get_sections(self: &Arc<Self>) -> impl Iterator<Item = Section<F>> {
         (0..self.directory.len()).map(|index| Section::new(self, index))
+    }
+
+    /// The end of the blocks of the slots up to `last_slot`, if the sections are in slot order.
+    pub(super) fn find_data_end(&self, last_slot: Slot) -> u64 {
+        let count = self.directory.partition_point(|(header, _)| header.slot <= last_slot);
+        self.directory[..count].last().map_or(0, |(_, contents)| contents.data_end())
     }
 
     /// The memory that the directory and the index take.

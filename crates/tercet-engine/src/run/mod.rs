@@ -17,7 +17,7 @@ mod writer;
 use std::ops::{Deref, Range};
 use std::sync::Arc;
 
-pub use cursor::{Cursor, CursorPool};
+pub use cursor::{Cursor, CursorPool, SlotPlan};
 pub use file::{MAX_RETAINED_BYTES, ReadBuffer, Run};
 pub use filter::{FilterEntry, KeyContent};
 use index::Fences;

@@ -1,5 +1,6 @@
 use std::ops::ControlFlow;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use tercet_data::effect::Opcode;
 use tercet_data::{End, hash_member};
@@ -482,4 +483,38 @@ fn large_new_list_is_folded_only_if_it_has_removals() {
         assert!(read_effects(2).len() < 2 * element.len());
         node.flush();
     }
+}
+
+#[test]
+fn scans_of_a_few_slots_in_many_files_read_each_block_about_once() {
+    const FILE_COUNT: u64 = 48;
+    let config = EngineConfig { memtable_bytes: 8 << 20, ..EngineConfig::default() };
+    let mut node = TestNode::open(SimulatedDisk::new(1).mount(), config).unwrap();
+    for file_index in 0..FILE_COUNT {
+        // Like the players of a preload, each slot is in only some of the files.
+        for slot in (0..512).filter(|&slot| (u64::from(slot) + file_index).is_multiple_of(4)) {
+            let value = generate_bytes(file_index, 3000);
+            node.commit(slot, [encode_set(&format!("key:{file_index}"), &value)]).unwrap();
+        }
+        node.engine.request_flush();
+        node.engine.run_flush_step(&mut |_| {}).unwrap();
+    }
+    let (before, read_count) = (node.engine.get_statistics(), Arc::new(AtomicU64::new(0)));
+    for first_slot in (0..512).step_by(64) {
+        let read_count = read_count.clone();
+        let pacer = Pacer::from_delay(move |_| _ = read_count.fetch_add(1, Ordering::Relaxed));
+        let (mut scanner, slots) = (node.engine.create_scanner(pacer), first_slot..first_slot + 64);
+        scanner.plan_slots(slots.clone());
+        for slot in slots {
+            let output = collect_scan(&mut scanner, create_request(slot, Selection::ALL)).unwrap();
+            assert_eq!(build_keyspace(&output.effects).len() as u64, FILE_COUNT / 4);
+        }
+    }
+    let read_bytes =
+        node.engine.get_statistics().run_read_bytes_total - before.run_read_bytes_total;
+    let (read_count, run_bytes) = (read_count.load(Ordering::Relaxed), before.run_bytes);
+    assert!(
+        read_count <= 8 * FILE_COUNT && read_bytes < run_bytes + run_bytes / 8,
+        "{read_count} reads of {read_bytes} bytes, for {run_bytes}"
+    );
 }

@@ -1,7 +1,7 @@
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tercet_data::effect::{Opcode, encode_clear};
-use tercet_engine::EngineConfig;
+use tercet_engine::{EngineConfig, Selection};
 use tercet_log::durable::LogWrite;
 use tercet_log::{Epoch, HashRange};
 use tercet_simdisk::{SimulatedDisk, SimulatedFileSystem};
@@ -424,4 +424,48 @@ fn checkpoint_keeps_large_values_among_small_ones_intact_and_compressed() {
     let statistics = node.engine.get_statistics();
     assert!(statistics.checkpoint_count > 0 && statistics.run_bytes < 600_000, "{statistics:?}");
     assert!(node.read_keyspace(1).unwrap() == build_keyspace(&payloads.concat()));
+}
+
+#[test]
+fn disk_that_snapshots_have_filled_is_freed_without_a_sweep() {
+    const SLOT_COUNT: u16 = 128;
+    let config = EngineConfig {
+        memtable_bytes: 1 << 20,
+        max_unflushed_wal_bytes: 1 << 20,
+        compaction_step_bytes: 1 << 20,
+        reserved_bytes: 4 << 20,
+        max_disk_usage_bytes: 16 << 20,
+        ..create_config()
+    };
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), config).unwrap();
+    for round in 0..16 {
+        for slot in 0..SLOT_COUNT {
+            node.commit(slot, [encode_set(&round.to_string(), &generate_bytes(round, 4000))])
+                .unwrap();
+        }
+        node.engine.request_flush();
+        node.engine.run_flush_step(&mut drop).unwrap();
+    }
+    while node.engine.run_wal_step().unwrap() {}
+    // The last slots, which a sweep would reach last.
+    for slot in (0..SLOT_COUNT).rev() {
+        if node.engine.is_disk_full().unwrap() {
+            break;
+        }
+        let (log, mut builder) =
+            (node.engine.get_log_state(slot), node.engine.create_snapshot_builder().unwrap());
+        let effects = node.scan(create_request(slot, Selection::ALL)).unwrap().effects;
+        builder.add_effects(slot, &effects).unwrap();
+        builder.finish_slot(slot, log.last_lsn, log.history).unwrap();
+        node.writer.install_snapshot(&builder.finish().unwrap(), &[slot]).unwrap();
+    }
+    let before = node.engine.get_statistics();
+    assert!(node.engine.is_disk_full().unwrap());
+    while node.engine.is_disk_full().unwrap() {
+        assert!(node.engine.run_compaction_step(&mut drop).unwrap());
+        assert!(node.engine.get_statistics().run_bytes <= before.run_bytes);
+    }
+    let written_bytes =
+        node.engine.get_statistics().run_written_bytes_total - before.run_written_bytes_total;
+    assert!(written_bytes <= 2 << 20, "written_bytes {written_bytes}");
 }

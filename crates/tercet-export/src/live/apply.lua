@@ -96,6 +96,11 @@ function operations.trim(key, count)
   redis.call('XTRIM', key, 'MAXLEN', redis.call('XLEN', key) - count)
 end
 
+-- For the deduplication of XADD, which only Redis 8.6 or later has.
+function operations.attempt(...)
+  redis.pcall(...)
+end
+
 function operations.set_group(key, group, id, read_count)
   if redis.pcall('XGROUP', 'SETID', key, group, id, 'ENTRIESREAD', read_count).err then
     redis.call('XGROUP', 'CREATE', key, group, id, 'ENTRIESREAD', read_count)

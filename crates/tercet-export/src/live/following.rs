@@ -7,11 +7,11 @@ use futures_util::FutureExt;
 use tercet_migration::print_line;
 use tercet_reader::{Batch, Follower, Item, ItemSink, LogGap, LogRecord};
 use tokio::signal::unix::Signal;
-use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Export;
 use super::writer::TargetSink;
+use crate::parallel::write_by_slot;
 
 /// Before the next attempt to follow, while a slot needs a new copy.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -89,23 +89,16 @@ impl Export<'_> {
 
     async fn apply_batch(&self, Batch { records, complete_time }: Batch) -> Result<()> {
         self.writer.counted_keys.lock().clear();
-        let mut parts: [Vec<LogRecord>; SINK_COUNT] = Default::default();
-        records
-            .into_iter()
-            .for_each(|record| parts[usize::from(record.slot) % SINK_COUNT].push(record));
-        let mut tasks = JoinSet::new();
-        for records in parts.into_iter().filter(|records| !records.is_empty()) {
+        let write_part = |records: Vec<LogRecord>| {
             let mut sink = TargetSink::new(self.writer.clone());
-            tasks.spawn(async move {
+            async move {
                 for record in records {
                     sink.add_item(Item::Record(record)).await?;
                 }
                 sink.finish().await
-            });
-        }
-        while let Some(result) = tasks.join_next().await {
-            result??;
-        }
+            }
+        };
+        write_by_slot(records, SINK_COUNT, write_part).await?;
         complete_time.into_iter().for_each(|time| self.record_completion(time));
         Ok(())
     }

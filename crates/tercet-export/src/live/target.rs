@@ -27,6 +27,7 @@ struct Primary {
 pub struct Target {
     primaries: Vec<Primary>,
     pub dialect: Dialect,
+    has_producers: bool,
 }
 
 pub struct SlotContents {
@@ -215,6 +216,7 @@ impl Target {
         Ok(Self {
             primaries: try_join_all(shards.into_iter().map(&create_primary)).await?,
             dialect: if is_valkey { Dialect::Valkey } else { Dialect::Redis },
+            has_producers: !is_valkey && info.parse_version("redis_version") >= Some((8, 6)),
         })
     }
 
@@ -227,6 +229,7 @@ impl Target {
         ValueFormat {
             dialect: self.dialect,
             suffix: primary.expect("each slot has a shard").suffix,
+            has_producers: self.has_producers,
         }
     }
 

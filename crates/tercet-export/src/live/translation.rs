@@ -281,6 +281,33 @@ fn add_stream_delta(
                 );
             }
         }
+        StreamDelta::SetDeduplicationLimits(limits) => {
+            let [seconds, count] =
+                [limits.duration_seconds, limits.max_message_count].map(|limit| limit.to_string());
+            add_command!(
+                commands,
+                "attempt",
+                "XCFGSET",
+                key,
+                "IDMP-DURATION",
+                seconds,
+                "IDMP-MAXSIZE",
+                count
+            );
+        }
+        StreamDelta::RecordMessage { producer, message, id } => {
+            add_command!(
+                commands,
+                "attempt",
+                "XIDMPRECORD",
+                key,
+                producer,
+                message,
+                format_stream_id(id)
+            );
+        }
+        // The target expires messages itself, and no command sets its counts.
+        StreamDelta::RemoveMessages { .. } | StreamDelta::SetMessageCounts(_) => {}
     }
     Ok(Requirement::Exists)
 }

@@ -75,7 +75,13 @@ async fn acquire_target(
             Some(StandbyRole { state: StandbyState::Promoted, .. }) => {
                 "it has been promoted".to_owned()
             }
-            Some(_) if overwrites => String::new(),
+            Some(_) if overwrites => {
+                ensure!(
+                    source_role.is_none_or(|role| matches!(role.state, StandbyState::Following(_))),
+                    "the source is demoted too, so it may have the older keys; promote it first"
+                );
+                String::new()
+            }
             Some(_) => "it is demoted".to_owned(),
             None if client.count_keys().await? == 0 => String::new(),
             None => "it has keys".to_owned(),

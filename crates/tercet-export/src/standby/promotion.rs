@@ -23,12 +23,22 @@ use super::target::{Target, generate_role};
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, clap::Args)]
-pub struct DemoteArgs {
+struct ClusterArgs {
     #[command(flatten)]
     network: NetworkConfig,
 
     #[command(flatten)]
     client: ClientArgs,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct DemoteArgs {
+    /// Demote a standby, which then no longer follows its source
+    #[arg(long)]
+    abandon_source: bool,
+
+    #[command(flatten)]
+    cluster: ClusterArgs,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -42,7 +52,7 @@ pub struct PromoteArgs {
     wait: Duration,
 
     #[command(flatten)]
-    cluster: DemoteArgs,
+    cluster: ClusterArgs,
 }
 
 struct Cluster {
@@ -53,7 +63,7 @@ struct Cluster {
 }
 
 impl Cluster {
-    async fn connect(args: &DemoteArgs) -> Result<Self> {
+    async fn connect(args: &ClusterArgs) -> Result<Self> {
         let (network, controller) = connect_to_cluster(&args.network).await?;
         let client =
             ClusterClient::new(controller.clone(), Connector::new(&args.client, &network)?);
@@ -113,7 +123,18 @@ impl Cluster {
 
 pub fn run_demote(args: DemoteArgs) -> Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
-        let mut cluster = Cluster::connect(&args).await?;
+        let mut cluster = Cluster::connect(&args.cluster).await?;
+        // Its promotion would then not wait for the source's last writes.
+        if let Some(StandbyRole { state: StandbyState::Following(source), .. }) =
+            StandbyRole::find(&cluster.topology)
+        {
+            ensure!(
+                args.abandon_source,
+                "cluster {} is a standby of cluster {source}. For a failover, demote that cluster. \
+                 To stop following it, pass --abandon-source",
+                cluster.topology.cluster_id
+            );
+        }
         let role = generate_role(StandbyState::Demoting);
         cluster.set_role(role).await?;
         let finish = async {

@@ -28,7 +28,7 @@ fn encode_additions(effects: &[Effect]) -> Result<Vec<u8>> {
         add_delta(&StreamDelta::Append { id: entry.id, items: &encode_items(&items) }.encode());
     }
     add_delta(&StreamDelta::SetMetadata(stream.get_metadata()).encode());
-    stream.encode_groups_as_deltas(add_delta);
+    stream.encode_clients_as_deltas(add_delta);
     Ok(output)
 }
 

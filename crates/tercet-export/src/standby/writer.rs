@@ -12,11 +12,11 @@ use tercet_data::effect::decode_effects;
 use tercet_loader::{Pipeline, is_marker};
 use tercet_log::Slot;
 use tercet_reader::{Item, ItemSink, LogRecord, Position, Positions};
-use tokio::task::JoinSet;
 
 use super::marker::{Contents, Marker, PROMOTION_RUN_ID, Progress};
 use super::snapshot::divide_snapshot;
 use super::target::{Promoted, Target};
+use crate::parallel::write_by_slot;
 
 /// A call ends with the record that reaches this size.
 const CALL_BYTES: usize = 1 << 20;
@@ -169,22 +169,14 @@ impl Writer {
     }
 
     pub async fn write_records(self: &Arc<Self>, records: Vec<LogRecord>) -> Result<()> {
-        let mut parts: [Vec<LogRecord>; SINK_COUNT] = Default::default();
-        records
-            .into_iter()
-            .for_each(|record| parts[usize::from(record.slot) % SINK_COUNT].push(record));
-        let mut tasks = JoinSet::new();
-        for records in parts.into_iter().filter(|records| !records.is_empty()) {
+        let write_part = |records: Vec<LogRecord>| {
             let mut sink = StandbySink::new(self.clone());
-            tasks.spawn(async move {
+            async move {
                 records.into_iter().try_for_each(|record| sink.add_record(record))?;
                 sink.finish().await
-            });
-        }
-        while let Some(result) = tasks.join_next().await {
-            result??;
-        }
-        Ok(())
+            }
+        };
+        write_by_slot(records, SINK_COUNT, write_part).await
     }
 
     /// Stores the time for a promotion, and reports it for the metric.

@@ -6,7 +6,7 @@ use tercet_migration::topology::RESHARDING_ERROR;
 use tercet_resp::encode_request;
 
 use super::json::find_persisted_keys;
-use super::rewrite::rewrite_command;
+use super::rewrite::{is_duplicate_entry, rewrite_command};
 
 #[derive(Debug, PartialEq)]
 pub enum CommandKind {
@@ -63,6 +63,7 @@ pub fn translate_command(
         "publish" | "spublish" | "script" => return Ok(CommandKind::Ephemeral),
         "select" => return Ok(CommandKind::Select(str::from_utf8(arguments[1])?.parse()?)),
         "flushall" | "flushdb" => return Ok(CommandKind::Flush),
+        "xadd" if is_duplicate_entry(arguments) => return Ok(CommandKind::Control),
         "del" | "unlink" | "hdel" | "pfcount" => CommandKind::Deletion,
         _ => CommandKind::Write,
     };
@@ -111,7 +112,7 @@ fn classify_foreign_command(arguments: &[&[u8]]) -> Result<Option<CommandKind>> 
             CommandKind::FlushSlots(slots)
         }
         (b"cluster" | b"restore-asking" | b"trimslots", _) => bail!(RESHARDING_ERROR),
-        (b"bitconvert" | b"bless" | b"xcfgset" | b"xidmprecord", _) => CommandKind::Control,
+        (b"bitconvert" | b"bless", _) => CommandKind::Control,
         _ => return Ok(None),
     }))
 }
@@ -119,7 +120,7 @@ fn classify_foreign_command(arguments: &[&[u8]]) -> Result<Option<CommandKind>> 
 /// Whether the writes of a command that Tercet lacks can be imported all the same. `name` is as in
 /// `INFO commandstats`.
 pub fn is_translated_command(name: &str) -> bool {
-    const NAMES: [&str; 10] = [
+    const NAMES: [&str; 8] = [
         "restore-asking",
         "bitconvert",
         "bitroarop",
@@ -128,8 +129,6 @@ pub fn is_translated_command(name: &str) -> bool {
         "himport",
         "sflush",
         "trimslots",
-        "xcfgset",
-        "xidmprecord",
     ];
     name.split('|').next().is_some_and(|root_name| NAMES.contains(&root_name))
 }
@@ -164,7 +163,11 @@ mod tests {
             ("SET a v NX ex 2 GET", "a: SET a v NX PXAT 7000 GET"),
             ("SET a v PX 2", "a: SET a v PXAT 5002"),
             ("SET EX PX PXAT 9", "EX: SET EX PX PXAT 9"),
-            ("XADD s MAXLEN = 2 LIMIT 9 IDMP p i 1-1 LIMIT 3", "s: XADD s MAXLEN = 2 1-1 LIMIT 3"),
+            (
+                "XADD s MAXLEN = 2 LIMIT 9 IDMP p i 1-1 LIMIT 3",
+                "s: XADD s MAXLEN = 2 IDMP p i 1-1 LIMIT 3",
+            ),
+            ("XADD s IDMPAUTO p MAXLEN ~ 2 * f v", ""),
             ("XTRIM s MINID = 1-1 LIMIT 9 ACKED", "s: XTRIM s MINID = 1-1 ACKED"),
             ("HSETEX h FIELDS 1 f v PXAT 9", "h: HSETEX h PXAT 9 FIELDS 1 f v"),
             ("HPEXPIREAT h 9 FIELDS 1 NX GT", "h: HPEXPIREAT h 9 GT FIELDS 1 NX"),

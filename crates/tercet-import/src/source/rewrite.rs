@@ -23,7 +23,7 @@ fn encode_parts(parts: &[&[&[u8]]]) -> Option<Vec<u8>> {
 pub fn rewrite_command(name: &str, arguments: &[&[u8]], source: SourceState) -> Option<Vec<u8>> {
     match name {
         "xclaim" if source.is_redis_6 => encode_parts(&[arguments, &[b"KEEPDELETED"]]),
-        "xadd" | "xtrim" => remove_stream_options(arguments),
+        "xadd" | "xtrim" => remove_trim_limit(arguments),
         "hpexpireat" => move_fields_last(arguments, 1),
         "hsetex" => move_fields_last(arguments, 2),
         "restore" => rewrite_restore(arguments, source.now_ms),
@@ -48,21 +48,30 @@ pub fn rewrite_sort_patterns<'a>(arguments: &[&'a [u8]]) -> Option<Vec<&'a [u8]>
     Some(arguments)
 }
 
-/// A source makes an approximate trim exact and keeps its `LIMIT`, which only a replica accepts. It
-/// replicates an `IDMP` entry only if that is no duplicate.
-fn remove_stream_options(arguments: &[&[u8]]) -> Option<Vec<u8>> {
+/// Removes the next option of XADD or XTRIM from `remaining`, and returns it with its operands.
+fn take_stream_option<'a>(remaining: &mut &'a [&'a [u8]]) -> Option<&'a [&'a [u8]]> {
+    let length = match &remaining.first()?.to_ascii_uppercase()[..] {
+        b"MAXLEN" | b"MINID" if matches!(remaining.get(1), Some(&(b"=" | b"~"))) => 3,
+        b"IDMP" => 3,
+        b"MAXLEN" | b"MINID" | b"LIMIT" | b"IDMPAUTO" => 2,
+        b"NOMKSTREAM" | b"KEEPREF" | b"DELREF" | b"ACKED" => 1,
+        _ => return None,
+    };
+    remaining.split_off(..length)
+}
+
+/// A source replicates an XADD that added an entry with that entry's ID, and a duplicate with `*`.
+pub fn is_duplicate_entry(arguments: &[&[u8]]) -> bool {
+    let mut remaining = &arguments[2..];
+    while take_stream_option(&mut remaining).is_some() {}
+    matches!(remaining, [b"*", ..])
+}
+
+/// A source makes an approximate trim exact and keeps its `LIMIT`, which only a replica accepts.
+fn remove_trim_limit(arguments: &[&[u8]]) -> Option<Vec<u8>> {
     let (mut kept, mut remaining) = (arguments[..2].to_vec(), &arguments[2..]);
-    while let Some(keyword) = remaining.first() {
-        let (length, is_kept) = match &keyword.to_ascii_uppercase()[..] {
-            b"MAXLEN" | b"MINID" if matches!(remaining.get(1), Some(&(b"=" | b"~"))) => (3, true),
-            b"MAXLEN" | b"MINID" => (2, true),
-            b"NOMKSTREAM" | b"KEEPREF" | b"DELREF" | b"ACKED" => (1, true),
-            b"LIMIT" | b"IDMPAUTO" => (2, false),
-            b"IDMP" => (3, false),
-            _ => break,
-        };
-        let option = remaining.split_off(..length)?;
-        kept.extend(if is_kept { option } else { &[] });
+    while let Some(option) = take_stream_option(&mut remaining) {
+        kept.extend(if option[0].eq_ignore_ascii_case(b"LIMIT") { &[] } else { option });
     }
     (kept.len() + remaining.len() < arguments.len()).then(|| encode_parts(&[&kept, remaining]))?
 }

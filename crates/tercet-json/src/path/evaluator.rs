@@ -17,6 +17,9 @@ const SKIPPED_BYTES_PER_STEP: usize = 128;
 const MAX_ITERATED_STEP: u64 = 4;
 const SLICE_BLOCK_LENGTH: usize = 64;
 
+/// For a match in the list of its path, and in a sorted copy.
+const MATCH_BYTES: usize = 2 * (size_of::<Value>() + size_of::<Location>());
+
 type Visit<'f, 'v> = dyn FnMut(Location, Value<'v>) -> Result<()> + 'f;
 
 pub(super) struct Evaluator<'b, 'v> {
@@ -25,6 +28,8 @@ pub(super) struct Evaluator<'b, 'v> {
     /// `None` if the caller needs no locations.
     location: Option<LocationBuffer>,
     depth: usize,
+    /// The queries of filters that are running. Their matches are only counted.
+    filter_depth: usize,
     patterns: Patterns,
 }
 
@@ -41,14 +46,41 @@ impl Slice {
     }
 }
 
+fn resolve_index(index: i64, items: Collection) -> Step<'static> {
+    let index = if index < 0 { items.len() as i64 + index } else { index };
+    Step::Index(usize::try_from(index).unwrap_or(usize::MAX))
+}
+
 impl<'b, 'v> Evaluator<'b, 'v> {
     pub fn new(root: Value<'v>, budget: &'b mut Budget, needs_locations: bool) -> Self {
         let location = needs_locations.then(LocationBuffer::default);
-        Self { root, budget, location, depth: 0, patterns: Patterns::default() }
+        Self { root, budget, location, depth: 0, filter_depth: 0, patterns: Patterns::default() }
     }
 
     pub fn visit_matches(&mut self, segments: &[Segment], visit: &mut Visit<'_, 'v>) -> Result<()> {
-        self.apply_segments(segments, self.root, visit)
+        // Most paths consist of names and indexes, which need no recursion.
+        let (mut value, mut segments) = (self.root, segments);
+        while let [segment, later_segments @ ..] = segments
+            && segment.is_singular()
+        {
+            let Some(items) = value.as_collection() else { return Ok(()) };
+            let step = match &segment.selector {
+                Selector::Name(name) => Step::Name(name.as_bytes()),
+                &Selector::Index(index) => resolve_index(index, items),
+                _ => unreachable!("the segment is singular"),
+            };
+            self.charge_lookup(items)?;
+            self.charge_step(step)?;
+            let Some(item) = items.get(step) else { return Ok(()) };
+            self.location.as_mut().map(|location| location.push(step));
+            (value, segments, self.depth) = (item, later_segments, self.depth + 1);
+        }
+        self.apply_segments(segments, value, visit)
+    }
+
+    #[inline]
+    fn charge_step(&mut self, step: Step) -> Result<()> {
+        self.budget.charge_bytes(if let Step::Name(name) = step { name.len() } else { 0 })
     }
 
     fn apply_segments(
@@ -61,6 +93,9 @@ impl<'b, 'v> Evaluator<'b, 'v> {
             let location =
                 self.location.as_ref().map_or(Location::ROOT, LocationBuffer::as_location);
             self.budget.charge_bytes(location.0.len())?;
+            if self.filter_depth == 0 {
+                self.budget.charge_memory(location.0.len() + MATCH_BYTES)?;
+            }
             return visit(location, value);
         };
         let Some(items) = value.as_collection() else { return Ok(()) };
@@ -84,7 +119,7 @@ impl<'b, 'v> Evaluator<'b, 'v> {
         value: Value<'v>,
         visit: &mut Visit<'_, 'v>,
     ) -> Result<()> {
-        self.budget.charge_bytes(if let Step::Name(name) = step { name.len() } else { 0 })?;
+        self.charge_step(step)?;
         if self.depth == MAX_RECURSION_DEPTH {
             return Err(JsonError::TooCostly("it descends more than 256 levels with its filters"));
         }
@@ -131,9 +166,7 @@ impl<'b, 'v> Evaluator<'b, 'v> {
                 self.select_item(Step::Name(name.as_bytes()), segments, items, visit)
             }
             &Selector::Index(index) => {
-                let index = if index < 0 { items.len() as i64 + index } else { index };
-                let step = Step::Index(usize::try_from(index).unwrap_or(usize::MAX));
-                self.select_item(step, segments, items, visit)
+                self.select_item(resolve_index(index, items), segments, items, visit)
             }
             Selector::Wildcard => {
                 self.budget.charge_steps(1)?;
@@ -195,11 +228,12 @@ impl<'b, 'v> Evaluator<'b, 'v> {
     ) -> Result<(usize, Option<Value<'v>>)> {
         let (location, mut result) = (self.location.take(), (0, None));
         let start = if query.is_absolute { self.root } else { current };
+        self.filter_depth += 1;
         self.apply_segments(&query.segments, start, &mut |_, value| {
             result = (result.0 + 1, Some(value));
             Ok(())
         })?;
-        self.location = location;
+        (self.location, self.filter_depth) = (location, self.filter_depth - 1);
         Ok(result)
     }
 

@@ -114,6 +114,9 @@ impl<'v> Matches<'v> {
     /// Returns the distinct matches in an order in which changing or removing one moves no later one:
     /// descendants before their ancestors, and an array's elements from last to first.
     pub fn sort_for_writing(&self) -> SmallVec<[(Location<'_>, Value<'v>); 1]> {
+        if self.len() == 1 {
+            return [self.get(0)].into();
+        }
         let mut matches = SmallVec::from_iter(self.iter());
         matches.sort_unstable_by_key(|(location, _)| std::cmp::Reverse(*location));
         matches.dedup_by_key(|(location, _)| *location);
@@ -138,8 +141,12 @@ impl<'a> Path<'a> {
     /// Whether `text` is certain to select at most one value, decided without parsing it.
     #[inline]
     pub fn is_plainly_singular(text: &[u8]) -> bool {
-        !text.iter().any(|byte| matches!(byte, b'*' | b'?' | b':' | b','))
-            && !text.windows(2).any(|pair| pair == b"..")
+        // Without a branch for each byte, the loop is vectorized.
+        let is_operator = |byte| (byte == b'*') | (byte == b'?') | (byte == b':') | (byte == b',');
+        let Some((&first, later)) = text.split_first() else { return true };
+        !(later.iter().zip(text)).fold(is_operator(first), |is_found, (&byte, &previous)| {
+            is_found | is_operator(byte) | ((byte == b'.') & (previous == b'.'))
+        })
     }
 
     /// Whether the path does not start with `$`. Commands then reply for one match, and not for all.

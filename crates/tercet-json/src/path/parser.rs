@@ -53,25 +53,15 @@ pub(super) fn parse_path(text: &[u8]) -> Result<Path<'_>> {
 
 #[inline]
 fn is_name_byte(byte: u8) -> bool {
-    byte > b' '
-        && !matches!(
-            byte,
-            b'.' | b'['
-                | b']'
-                | b'('
-                | b')'
-                | b'<'
-                | b'>'
-                | b'='
-                | b'!'
-                | b'&'
-                | b'|'
-                | b','
-                | b'\''
-                | b'"'
-                | b'*'
-                | b'?'
-        )
+    const TABLE: [bool; 256] = {
+        let (mut table, mut index, operators) = ([true; 256], 0, b".[]()<>=!&|,'\"*?");
+        while index < operators.len() {
+            table[operators[index] as usize] = false;
+            index += 1;
+        }
+        table
+    };
+    byte > b' ' && TABLE[usize::from(byte)]
 }
 
 /// What can start a filter's test.
@@ -109,9 +99,7 @@ impl<'a> Parser<'a> {
     #[inline]
     fn take_while(&mut self, predicate: impl Fn(u8) -> bool) -> &'a str {
         let start = self.offset;
-        while self.peek_byte().is_some_and(&predicate) {
-            self.offset += 1;
-        }
+        self.offset += self.text.bytes().skip(start).take_while(|&byte| predicate(byte)).count();
         &self.text[start..self.offset]
     }
 
@@ -146,6 +134,7 @@ impl<'a> Parser<'a> {
         result
     }
 
+    #[inline(always)]
     fn parse_segment(&mut self) -> Result<Option<Segment<'a>>> {
         let start = self.offset;
         self.skip_whitespace();
@@ -162,6 +151,7 @@ impl<'a> Parser<'a> {
         Ok(Some(Segment { selector, is_recursive }))
     }
 
+    #[inline(always)]
     fn parse_shorthand(&mut self) -> Result<Selector<'a>> {
         match self.take_while(is_name_byte) {
             "" if self.take_prefix("*") => Ok(Selector::Wildcard),

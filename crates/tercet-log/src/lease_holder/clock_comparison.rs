@@ -63,30 +63,42 @@ impl ClockSample {
     }
 }
 
-/// The recent samples of one replica, oldest first.
+/// The recent samples of one replica.
 #[derive(Clone, Debug, Default)]
-pub(super) struct ClockSamples(VecDeque<ClockSample>);
+pub(super) struct ClockSamples {
+    /// Oldest first.
+    baselines: VecDeque<ClockSample>,
+    last_sample: Option<ClockSample>,
+}
 
 impl ClockSamples {
     pub fn record_sample(&mut self, sample: ClockSample) {
-        match self.0.back_mut() {
+        // The grants of two connections overtake each other.
+        self.last_sample =
+            self.last_sample.filter(|last| last.send_time > sample.send_time).or(Some(sample));
+        match self.baselines.back_mut() {
             Some(last) if last.get_interval_index() == sample.get_interval_index() => {
                 *last = std::cmp::min_by_key(*last, sample, |sample| sample.get_round_trip());
             }
-            _ => self.0.push_back(sample),
+            _ => self.baselines.push_back(sample),
         }
-        if self.0.len() > MAX_SAMPLE_COUNT {
-            self.0.pop_front();
+        if self.baselines.len() > MAX_SAMPLE_COUNT {
+            self.baselines.pop_front();
         }
+    }
+
+    /// The one whose request was sent last.
+    pub fn get_last_sample(&self) -> Option<ClockSample> {
+        self.last_sample
     }
 
     /// The sample from which a renewal's lease is measured on the replica's clock. One that arrived
     /// after `renewal_time` would hide a pause between the renewal's sends to the replicas.
     pub fn find_baseline(&self, renewal_time: Time) -> Option<ClockSample> {
-        self.0.iter().rfind(|sample| sample.receive_time < renewal_time).copied()
+        self.baselines.iter().rfind(|sample| sample.receive_time < renewal_time).copied()
     }
 
     pub fn clear(&mut self) {
-        self.0.clear();
+        *self = Self::default();
     }
 }

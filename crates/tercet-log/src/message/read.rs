@@ -90,7 +90,7 @@ pub enum ReadOperation {
     /// `LogEnd` once it has caught up, and may get more. `Failed` ends a slot, and the last one the request.
     /// Records are gathered for `interval_ms`, which saves wake-ups. Needs `FOLLOW_LOG_VERSION`.
     FollowLog { starts: Vec<(Slot, Lsn)>, interval_ms: u8 },
-    /// Each slot's records from the given LSN up to `min_lsn`, which its owner has committed. One
+    /// Each slot's records from the given LSN on, also uncommitted ones, if the log reaches `min_lsn`. One
     /// response has `Records` in the order of the slots, and omits those that memory cannot supply.
     /// These requests are answered in order. Since cluster version 6.
     ReadRecentLog { starts: Vec<(ReadTarget, Lsn)> },
@@ -111,6 +111,8 @@ pub struct HotKeyList {
     pub memory_bytes: u64,
     /// The first 28 bits of each key's hash, in ascending order.
     pub hash_prefixes: Vec<u32>,
+    /// For each prefix, four times the binary logarithm of its key's size in memory.
+    pub size_classes: Vec<u8>,
 }
 
 /// What a `Scan` or a `Fetch` reads of a slot.

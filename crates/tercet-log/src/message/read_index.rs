@@ -22,14 +22,18 @@ pub struct ReadIndex {
 pub struct IndexProbe {
     /// The differences between consecutive slots, starting from 0.
     slot_gaps: Vec<u16>,
+    /// The sender's monotonic clock in whole milliseconds, less that of the connection's previous probe.
+    pub time_step_ms: u64,
+    /// The sender accepts an answer with `lease_age_ms`.
+    pub can_check_clock: bool,
 }
 
 impl IndexProbe {
     /// `slots` are in ascending order.
-    pub fn new(slots: &[Slot]) -> Self {
+    pub fn new(slots: &[Slot], time_step_ms: u64, can_check_clock: bool) -> Self {
         let previous_slots = [0].iter().chain(slots);
         let gaps = slots.iter().zip(previous_slots).map(|(slot, previous)| slot - previous);
-        Self { slot_gaps: gaps.collect() }
+        Self { slot_gaps: gaps.collect(), time_step_ms, can_check_clock }
     }
 
     pub fn decode_slots(&self) -> Result<Vec<Slot>, InvalidIndexMessage> {
@@ -54,6 +58,9 @@ pub struct IndexAnswer {
     exceptions: Vec<Option<ReadIndex>>,
     /// Identifies the owner's users, functions and settings. `None` repeats the previous value.
     metadata_revision: Option<u64>,
+    /// Set if the owner has not waited for a confirmation. The slots' leases were renewed after it had
+    /// received a probe that was sent this long before the answered one.
+    pub lease_age_ms: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -78,6 +85,7 @@ impl IndexCodec {
         &mut self,
         indexes: &[(Slot, Option<ReadIndex>)],
         metadata_revision: u64,
+        lease_age_ms: Option<u8>,
     ) -> IndexAnswer {
         let previous_revision = std::mem::replace(&mut self.metadata_revision, metadata_revision);
         let metadata_revision =
@@ -97,7 +105,7 @@ impl IndexCodec {
             step.unwrap_or(0)
         };
         let lsn_steps = indexes.iter().map(encode_index).collect();
-        IndexAnswer { time_difference_ms, lsn_steps, exceptions, metadata_revision }
+        IndexAnswer { time_difference_ms, lsn_steps, exceptions, metadata_revision, lease_age_ms }
     }
 
     /// `slots` are those of the probe. After an error the connection must be closed.
@@ -142,7 +150,7 @@ mod tests {
         let (mut step_count, mut exception_count) = (0, 0);
         for _ in 0..2000 {
             let slots = Vec::from_iter([0, 1, 300, 16_383].into_iter().filter(|_| random.random()));
-            assert_eq!(IndexProbe::new(&slots).decode_slots().as_ref(), Ok(&slots));
+            assert_eq!(IndexProbe::new(&slots, 0, false).decode_slots().as_ref(), Ok(&slots));
             let mut choose = |values: [u64; 4]| values[random.random_range(0..4)];
             let generate_index = |&slot| {
                 let epoch = Epoch(choose([1, 1, 1, 2]) as u32);
@@ -152,7 +160,7 @@ mod tests {
             };
             let indexes = Vec::from_iter(slots.iter().map(generate_index));
             let revision = choose([0, 1, 1, 1]);
-            let answer = encoder.encode_answer(&indexes, revision);
+            let answer = encoder.encode_answer(&indexes, revision, None);
             exception_count += answer.exceptions.len();
             step_count += answer.lsn_steps.len() - answer.exceptions.len();
             let expected = indexes.iter().map(|&(_, index)| index).collect();
@@ -165,10 +173,12 @@ mod tests {
     #[test]
     fn rejects_invalid_messages() {
         for slot_gaps in [vec![16_384], vec![16_000, u16::MAX], vec![0; SLOT_COUNT + 1]] {
-            assert_eq!(IndexProbe { slot_gaps }.decode_slots(), Err(InvalidIndexMessage));
+            let probe = IndexProbe { slot_gaps, ..IndexProbe::new(&[], 0, false) };
+            assert_eq!(probe.decode_slots(), Err(InvalidIndexMessage));
         }
         for lsn_steps in [vec![], vec![0], vec![1], vec![0, 0]] {
-            let answer = IndexAnswer { lsn_steps, ..IndexCodec::default().encode_answer(&[], 0) };
+            let answer =
+                IndexAnswer { lsn_steps, ..IndexCodec::default().encode_answer(&[], 0, None) };
             assert_eq!(IndexCodec::default().decode_answer(&[3], answer), Err(InvalidIndexMessage));
         }
     }

@@ -1,9 +1,9 @@
-//! Slows heavy writes down to the slowest replica (`journal/bulk-ingest.md`).
+//! Slows bulk loads down to the slowest replica (`journal/bulk-ingest.md`).
 //!
 //! A commit needs only two replicas, so a bulk load outruns the third until it is dropped. Its slots
-//! then have two copies, and catching up costs more than the stream would have. Writes therefore wait
-//! for a replica that lags, but keep a least rate. Light traffic never waits, and a replica that is
-//! stalled or far slower than the others is still dropped.
+//! then have two copies, and catching up costs more than the stream would have. Its writes therefore
+//! wait for a replica that lags, but keep a least rate, so a replica that is stalled or far slower
+//! than the others is still dropped. Other clients' writes never wait for it (I11).
 
 use std::iter::zip;
 use std::time::Duration;

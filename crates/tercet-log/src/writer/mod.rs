@@ -5,6 +5,7 @@
 //! keeps only uncommitted records and what it has not sent yet.
 
 mod bulk_queues;
+mod concurrency;
 mod delivery;
 mod lag_limit;
 mod links;

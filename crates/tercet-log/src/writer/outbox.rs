@@ -80,9 +80,9 @@ impl Outbox {
         self.main_record_bytes + self.bulk_queues.count_lag_bytes()
     }
 
-    /// Whether new writes wait for this replica. Large records count only once they are committed.
+    /// Whether bulk loads wait for this replica. Large records count only once they are committed.
     #[inline]
-    pub fn delays_writes(&self, uncommitted_bytes: usize, now: Time) -> bool {
+    pub fn delays_bulk_loads(&self, uncommitted_bytes: usize, now: Time) -> bool {
         let count_lag_bytes = || {
             self.main_record_bytes
                 + self.bulk_queues.count_lag_bytes().saturating_sub(uncommitted_bytes)

@@ -36,6 +36,7 @@ impl ReplicaSet {
         let interval = match self.append_times.len() {
             ..MIN_PACED_COUNT => Duration::ZERO,
             MIN_BACKLOG_COUNT.. => MAX_INTERVAL,
+            _ if self.concurrency.are_all_clients_waiting() => Duration::ZERO,
             _ => MAX_INTERVAL.min(second - first),
         };
         (nearest_index, interval)

@@ -53,9 +53,10 @@ impl Writer {
             self.trim_append_times(index, now);
             let set = &mut self.replica_sets.sets[index as usize];
             set.is_changed = false;
+            set.concurrency.record_count(set.append_times.len(), now);
             let has_lagging_replica =
                 (set.key.iter().filter_map(|&node| self.links.get_outbox(node)))
-                    .any(|outbox| outbox.delays_writes(self.uncommitted_bytes, now));
+                    .any(|outbox| outbox.delays_bulk_loads(self.uncommitted_bytes, now));
             if set.update_capacity(has_lagging_replica, now) {
                 self.capacity_changes.insert(set.key, set.capacity);
             }

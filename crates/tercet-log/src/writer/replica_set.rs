@@ -8,6 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::concurrency::Concurrency;
 use super::slot::SlotWriter;
 use super::{COMMIT_TIMEOUT, TICK_INTERVAL};
 use crate::message::SlotProgress;
@@ -34,6 +35,8 @@ pub fn build_replica_set_key(mut replicas: [NodeId; REPLICA_COUNT]) -> ReplicaSe
 pub enum Capacity {
     #[default]
     Available,
+    /// Only bulk loads wait, for a replica that commits do not need.
+    Lagging,
     /// Writes wait.
     Congested,
     /// Congested, with no progress for [`COMMIT_TIMEOUT`]. Writes are refused.
@@ -49,6 +52,7 @@ pub(super) struct ReplicaSet {
     pub trimmed_append_count: usize,
     /// For each member of `key`, the number of appends before its last send.
     pub sent_append_counts: [usize; REPLICA_COUNT],
+    pub concurrency: Concurrency,
     /// The latency of the last commit.
     pub latency: Duration,
     /// The last time at which a record committed or moved, or the set was not congested.
@@ -98,16 +102,16 @@ impl ReplicaSet {
         let recent_bytes = self.committed_bytes.max(self.previous_committed_bytes) as f64;
         let mut limit =
             MAX_WINDOW_BYTES.min(MIN_WINDOW_BYTES + (recent_bytes * rate_factor) as usize);
-        if self.capacity == Capacity::Available {
+        if matches!(self.capacity, Capacity::Available | Capacity::Lagging) {
             self.progress_time = now;
         } else {
             // Each reopening wakes all waiting writes, so it must have room for many.
             limit -= limit / 4;
         }
         let has_room = self.window_bytes <= limit && self.isolated_bytes <= MAX_ISOLATED_BYTES;
-        let capacity = if has_room && !has_lagging_replica {
-            Capacity::Available
-        } else if has_room || now.duration_since(self.progress_time) < COMMIT_TIMEOUT {
+        let capacity = if has_room {
+            if has_lagging_replica { Capacity::Lagging } else { Capacity::Available }
+        } else if now.duration_since(self.progress_time) < COMMIT_TIMEOUT {
             Capacity::Congested
         } else {
             Capacity::Blocked
@@ -135,6 +139,7 @@ impl ReplicaSets {
     pub fn start_tick(&mut self) {
         for index in 0..self.sets.len() as u32 {
             let set = self.get_mut(index);
+            set.concurrency.start_tick();
             set.previous_committed_bytes = std::mem::take(&mut set.committed_bytes);
         }
     }

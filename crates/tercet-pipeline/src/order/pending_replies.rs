@@ -139,8 +139,9 @@ impl PendingReplies {
         pass.causes.insert(slot, cause.clone());
         self.causes.insert(slot, cause.clone());
         let is_target_down = is_target_down(cause);
+        let (history, has_unsafe_retry) = (request.history, request.history.may_be_overtaken);
         let context =
-            RefusalContext { history: request.history, is_target_down, ..Default::default() };
+            RefusalContext { history, has_unsafe_retry, is_target_down, ..Default::default() };
         Some(profile.choose_error(cause, context))
     }
 

@@ -14,7 +14,7 @@ use tercet_commands::Refusal;
 use tercet_log::{Slot, Time};
 
 use super::{Refusals, SlotScope};
-use crate::{Host, PARK_TIMEOUT, PipelineState, SlotObstacle};
+use crate::{Callers, Host, PARK_TIMEOUT, PipelineState, SlotObstacle};
 
 /// Covers a delayed acknowledgement, or a round trip to a slow zone, of 40 ms.
 pub const MAX_SEGMENT_GAP: Duration = Duration::from_millis(50);
@@ -75,13 +75,17 @@ struct Barrier {
     /// Replies are released then, even if the input has not been dispatched yet.
     release_time: Time,
     withholds_redirect: bool,
+    /// The connection has one caller, which awaits its replies.
+    needs_full_gap: bool,
+    /// The previous turn's input ended inside a request.
+    had_partial_request: bool,
 }
 
 impl Barrier {
     /// Callers that never wait for replies leave no gap, so the required one shrinks to zero.
     fn get_required_gap(&self, now: Time) -> Duration {
         let remaining = PARK_TIMEOUT.saturating_sub(now.duration_since(self.shrink_start));
-        MAX_SEGMENT_GAP.min(remaining)
+        if self.needs_full_gap { MAX_SEGMENT_GAP } else { MAX_SEGMENT_GAP.min(remaining) }
     }
 
     /// Call while requests remain, which may need the withheld redirect too.
@@ -152,6 +156,8 @@ impl PipelineEnd {
             last_arrival: arrival,
             release_time,
             withholds_redirect: false,
+            needs_full_gap: false,
+            had_partial_request: false,
         };
         let barrier = self.barrier.get_or_insert(barrier);
         barrier.last_arrival = arrival;
@@ -237,8 +243,18 @@ impl PipelineEnd {
             let full_gap_time = now.min(request_time + PIPELINE_TIMEOUT);
             barrier.shrink_start = barrier.shrink_start.max(full_gap_time);
         }
-        if let Some(barrier) = self.barrier.as_mut().filter(|_| has_partial_request) {
-            barrier.shrink_start = barrier.shrink_start.max(now);
+        if let Some(barrier) = &mut self.barrier {
+            if has_partial_request {
+                barrier.shrink_start = barrier.shrink_start.max(now);
+            }
+            // One caller's requests for other slots are a part of the same pipeline, and so is the rest of
+            // a request.
+            let callers = host.get_profile().callers;
+            if std::mem::replace(&mut barrier.had_partial_request, has_partial_request)
+                || callers != Callers::Several
+            {
+                (barrier.last_arrival, barrier.needs_full_gap) = (arrival, callers == Callers::One);
+            }
         }
         must_close
     }

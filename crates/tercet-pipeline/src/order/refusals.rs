@@ -152,6 +152,12 @@ impl Refusals {
         self.is_active() && self.find_cause(scope).is_some()
     }
 
+    /// The redirect that the later requests for `slot` get.
+    pub fn find_redirect(&self, slot: Slot) -> Option<Refusal> {
+        let (_, cause) = self.find_cause(SlotScope::One(slot))?;
+        cause.is_redirect().then(|| cause.clone())
+    }
+
     fn find_cause(&self, scope: SlotScope) -> Option<(&SlotScope, &Refusal)> {
         let mut maps = std::iter::once(&self.causes)
             .chain(self.expiring.as_ref().map(|expiring| &expiring.causes));

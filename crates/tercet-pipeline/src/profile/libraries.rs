@@ -63,6 +63,7 @@ impl ClientIdentity {
             ("redis-rs", _) => &REDIS_RS,
             ("predis" | "rueidis", _) => &CONFORMING,
             ("SE.Redis", _) => &STACK_EXCHANGE,
+            ("tercet-loader", _) => &BULK_LOADER,
             ("valkey-py", _) => &VALKEY_PY,
             _ if name.starts_with("Glide") => &GLIDE,
             _ => &UNKNOWN,
@@ -104,6 +105,7 @@ const CONFORMING: ClientProfile = ClientProfile {
     expects_valkey_json: false,
     may_loop_on_redirects: false,
     may_inspect_listed_keys: false,
+    is_bulk_load: false,
 };
 
 /// A library whose name is not in the table. Several known ones repeat a whole pipeline, so this may.
@@ -121,6 +123,8 @@ const UNNAMED: ClientProfile = ClientProfile {
     may_inspect_listed_keys: true,
     ..CONFORMING
 };
+
+const BULK_LOADER: ClientProfile = ClientProfile { is_bulk_load: true, ..UNNAMED };
 
 const FRED: ClientProfile = ClientProfile {
     unconfirmed_error: UnconfirmedError::Never,

@@ -155,6 +155,8 @@ pub struct ClientProfile {
     pub may_loop_on_redirects: bool,
     /// It may be a tool that reads the keys that SCAN has listed, and exits on MOVED.
     pub may_inspect_listed_keys: bool,
+    /// It loads a data set, so its writes may wait for the slowest replica.
+    pub is_bulk_load: bool,
 }
 
 impl ClientProfile {

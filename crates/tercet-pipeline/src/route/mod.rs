@@ -52,6 +52,7 @@ pub enum Forwarding {
 /// The part of a [`ClientProfile`] that a slot's owner applies, and that a tunnel therefore carries.
 #[derive(Clone, Copy, Debug)]
 pub struct OwnerBehaviour {
+    /// The library's longest, because only the owner knows whether a slot's failure was silent.
     pub retry_window: Duration,
     /// A request waits for a slow load of its key, instead of getting TRYAGAIN.
     pub awaits_loads: bool,
@@ -165,7 +166,7 @@ impl PipelineState {
 
     pub fn get_owner_behaviour(&self, profile: &ClientProfile) -> OwnerBehaviour {
         self.forwarded_behaviour.unwrap_or(OwnerBehaviour {
-            retry_window: profile.failover_retry.duration,
+            retry_window: profile.failover_retry.duration_after_silence,
             awaits_loads: profile.repeats_whole_pipelines(),
             scatters_retries: profile.scatters_retries,
         })

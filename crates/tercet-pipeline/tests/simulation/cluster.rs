@@ -15,6 +15,7 @@ use tercet_pipeline::{BACKLOG_DURATION, ConnectionLoss, Handoff, IntermediarySlo
 use crate::library::RetryRule;
 use crate::request::{Command, Reply, Request, RequestId, View};
 use crate::scenario::{Coverage, Safeguard, Scenario};
+use crate::workload::Workload;
 
 pub const NODE_COUNT: usize = 3;
 pub const SLOT_COUNT: Slot = 5;
@@ -200,7 +201,8 @@ impl Cluster {
             use_times: Default::default(),
             intermediary_slots: Default::default(),
             guards_intermediaries: scenario.removed_safeguard != Some(Safeguard::Intermediaries),
-            has_scattered_retries: scenario.library.rule == RetryRule::EachOnRandomNode,
+            has_scattered_retries: scenario.library.rule == RetryRule::EachOnRandomNode
+                || (scenario.workload == Workload::Watches && scenario.library.routes_each_command),
             lease_duration: Duration::from_millis(*[3, 20, 300].choose(&mut generator).unwrap()),
             confirms_reads: generator.random_bool(0.8),
             generator,
@@ -502,9 +504,11 @@ impl Cluster {
     pub fn is_change_planned(&self, node: NodeIndex, slot: Slot) -> bool {
         let slot = self.get_slot(slot);
         match slot.phase {
+            Phase::Healthy | Phase::Faulty { fault: Fault::Eviction | Fault::LongScript, .. } => {
+                slot.known_owners[node].0 != slot.owner
+            }
             Phase::Faulty { fault, .. } => fault == Fault::Handoff,
             Phase::Unowned { is_planned, .. } => is_planned,
-            Phase::Healthy => slot.known_owners[node].0 != slot.owner,
         }
     }
 

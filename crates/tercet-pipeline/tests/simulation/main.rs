@@ -1,7 +1,8 @@
 //! Runs a model client for each retry rule against the state machine, through random faults and gaps
 //! between segments. No request may be repeated, reordered or left without a reply.
 //!
-//! `TERCET_SEED_COUNT` sets the number of runs for each scenario. A failure prints its run's trace.
+//! `TERCET_SEED_COUNT` sets the number of runs for each scenario, and `TERCET_FIRST_SEED` the first seed. A failure
+//! prints its run's trace.
 
 mod checker;
 mod client;
@@ -171,7 +172,7 @@ fn first_writes_of_an_idle_client_keep_their_order_long_after_a_crash() {
     }
 }
 
-/// The rest of a pipeline that has had MOVED is not forwarded, however late it comes.
+/// The rest of a pipeline that has had MOVED is not forwarded if it comes within a second.
 #[test]
 fn long_gap_reorders_no_pipeline_in_one_handoff() {
     // It loads the map before it follows a redirect.
@@ -180,6 +181,12 @@ fn long_gap_reorders_no_pipeline_in_one_handoff() {
         let scenario = make_single_fault_scenario(library, Pipelines, &[Handoff]);
         Scenario { max_gap_ms: 300, publishes: false, ..scenario }.assert_no_violation();
     }
+}
+
+/// In this run a slot moves while its requests are forwarded, and the forwarding node's map is old.
+#[test]
+fn forwarded_and_later_requests_are_redirected_to_one_node() {
+    Scenario::new(LETTUCE_6, &SLOT_FAULTS).assert_no_violation_in(5192..5193);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Runs one library and workload through random faults.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
@@ -144,9 +145,13 @@ impl Scenario {
         Cluster::new(ChaCha8Rng::seed_from_u64(seed), self)
     }
 
-    /// The first violation in `seed_count` runs, and its seed.
-    fn find_violation(self, seed_count: u64, coverage: &mut Coverage) -> Option<(u64, Violation)> {
-        (0..seed_count).find_map(|seed| {
+    /// The first violation in the runs of `seeds`, and its seed.
+    fn find_violation(
+        self,
+        mut seeds: Range<u64>,
+        coverage: &mut Coverage,
+    ) -> Option<(u64, Violation)> {
+        seeds.find_map(|seed| {
             let mut cluster = self.make_cluster(seed);
             let result = self.run(&mut cluster);
             coverage.append(cluster.events.get_mut());
@@ -165,10 +170,16 @@ impl Scenario {
     /// Returns the kinds of events that the runs have met.
     #[track_caller]
     pub fn assert_no_violation(self) -> Coverage {
-        let seed_count =
-            std::env::var("TERCET_SEED_COUNT").map_or(200, |count| count.parse().unwrap());
+        let read_number =
+            |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+        let first_seed = read_number("TERCET_FIRST_SEED", 0);
+        self.assert_no_violation_in(first_seed..first_seed + read_number("TERCET_SEED_COUNT", 200))
+    }
+
+    #[track_caller]
+    pub fn assert_no_violation_in(self, seeds: Range<u64>) -> Coverage {
         let mut coverage = Coverage::new();
-        if let Some((seed, violation)) = self.find_violation(seed_count, &mut coverage) {
+        if let Some((seed, violation)) = self.find_violation(seeds, &mut coverage) {
             let mut cluster = self.make_cluster(seed);
             cluster.prints_trace = true;
             _ = self.run(&mut cluster);
@@ -179,7 +190,7 @@ impl Scenario {
 
     #[track_caller]
     pub fn expect_violation(self) -> Violation {
-        let violation = self.find_violation(5000, &mut Coverage::new());
+        let violation = self.find_violation(0..5000, &mut Coverage::new());
         violation.unwrap_or_else(|| panic!("{} has no violation", self.describe())).1
     }
 }

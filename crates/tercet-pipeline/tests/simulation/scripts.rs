@@ -260,3 +260,54 @@ fn error_of_a_refused_message_awaits_the_end_of_its_pipeline() {
     run.advance(140).send(&[(Publish, 0)]).advance(30).assert_codes("BUSY BUSY");
     run.advance(30).assert_codes("BUSY");
 }
+
+/// The requests for other slots are a part of the same pipeline.
+#[test]
+fn refusal_of_a_single_caller_lasts_until_its_connection_has_a_gap() {
+    for library in [JEDIS, REDIS_PY] {
+        let mut run = Run::new(library);
+        run.start_fault(LongScript, 0, 110).send(&[(Write, 0)]).keep_sending(&[(Read, 2)], 4);
+        run.send(&[(Write, 0)]).keep_sending(&[(Read, 2)], 8).send(&[(Write, 0)]).advance(300);
+        let codes = run.take_codes();
+        assert!(!codes.ends_with("OK"), "{}: {codes}", library.label);
+    }
+}
+
+#[test]
+fn refusal_on_a_shared_connection_lasts_until_a_gap_follows_a_partial_request() {
+    let mut run = Run::new(RUEIDIS);
+    run.start_fault(LongScript, 0, 110).send(&[(Write, 0)]).keep_sending(&[(Read, 2)], 4);
+    run.send(&[(Write, 0)]).inputs.push(Input::Fragment);
+    run.advance(100).keep_sending(&[(Read, 2)], 1).send(&[(Write, 0)]).advance(300);
+    run.assert_codes("BUSY OK OK OK OK BUSY OK BUSY");
+}
+
+/// The forwarding node refuses the later write itself, and ioredis scatters its retry too.
+#[test]
+fn refusal_of_a_forwarded_read_opens_a_retry_window_on_the_owner() {
+    let mut run = Run::new(IOREDIS_COMMANDS);
+    run.start_fault(Eviction, 1, 400).send(&[(LargeRead, 1), (Read, 3)]).advance(500);
+    assert!(run.cluster.slots[1].outage_end.get().is_some(), "{}", run.take_codes());
+}
+
+/// The owner's window for a slot whose forwarding node was silent also covers retries through a third node.
+#[test]
+fn forwarded_write_is_refused_for_as_long_as_after_a_silence() {
+    let mut run = Run::new(IOREDIS);
+    run.cluster.slots[3].outage_end.set(Some(run.cluster.now));
+    run.advance(2500)
+        .send(&[(Write, 1), (Write, 3)])
+        .advance(300)
+        .assert_codes("OK UNKNOWNOUTCOME");
+}
+
+/// Some of these writes change nothing. Their retry could, after the client's later writes.
+#[test]
+fn unconfirmed_write_is_not_retried_by_a_library_that_leaves_a_silent_node() {
+    for earlier_count in 0..30 {
+        let mut run = Run::new(NODE_REDIS_COMMANDS);
+        run.keep_sending(&[(Write, 0)], earlier_count).take_codes();
+        run.start_fault(Takeover, 0, 250).send(&[(Write, 0)]).advance(600);
+        run.assert_codes("UNKNOWNOUTCOME");
+    }
+}

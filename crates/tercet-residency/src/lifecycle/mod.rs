@@ -11,14 +11,14 @@ use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tercet_cluster::{FOLLOW_LOG_VERSION, SlotMap, Topology};
+use tercet_cluster::{FOLLOW_LOG_VERSION, HandoffPhase, SlotMap, Topology};
 use tercet_data::{KeyHasher, SlotTable};
 use tercet_log::message::{HandoffNotice, NoticeKind};
 use tercet_log::{Epoch, Incarnation, LogPosition, NodeId, Slot, SlotRange, Time};
 
 use self::actions::PendingActions;
 pub use self::actions::{Actions, TableOperation};
-use crate::scheduler::{KeyWaiter, LoadScheduler};
+use crate::scheduler::{KeyWaiter, LoadScheduler, Roles};
 use crate::slot_array::SlotArray;
 use crate::{LoadStatus, MemoryStatus, Outcome, SchedulerConfig};
 
@@ -159,7 +159,28 @@ impl Lifecycle {
         });
         self.handoff_ranges = handoffs.map(|(range, _)| *range).collect();
 
-        self.scheduler.set_successor_ranges(topology.list_takeover_ranges(self.node));
+        self.scheduler.has_preloading_target = self.placements.ranges().iter().any(|(_, next)| {
+            next.assigned_owner.node == self.node
+                && next.handoff.is_some_and(|handoff| handoff.phase == HandoffPhase::Preloading)
+        });
+
+        let preferred =
+            self.placements.project(|next| (next.preferred_node == self.node).then_some(()));
+        let roles = Roles {
+            preferred_ranges: preferred.into_iter().map(|(range, ())| range).collect(),
+            regular_ranges: topology.list_regular_ranges(self.node),
+            successor_ranges: topology.list_takeover_ranges(self.node),
+        };
+        let old_roles = self.scheduler.get_roles().clone();
+        if roles != old_roles {
+            let old_ranges = old_roles.preferred_ranges.into_iter().chain(old_roles.regular_ranges);
+            for slot in old_ranges.flat_map(&select_slots) {
+                if !roles.is_regular_slot(slot) && self.slots.get(slot).is_some() {
+                    self.get_changed_state(slot);
+                }
+            }
+            self.scheduler.set_roles(roles);
+        }
         let ranges = topology.list_followed_ranges(self.node);
         if ranges != self.successor_ranges {
             let old_ranges = mem::replace(&mut self.successor_ranges, ranges.clone());

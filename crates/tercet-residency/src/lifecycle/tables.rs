@@ -16,7 +16,7 @@ impl Lifecycle {
     }
 
     pub(super) fn install_table(&mut self, slot: Slot, table: Box<SlotTable>) {
-        self.scheduler.remove_slot(slot);
+        self.scheduler.detach_table(slot);
         let (is_loaded, is_empty) = (table.is_loaded(), table.key_count() == 0);
         self.get_changed_state(slot).table = OwnedTable::New { is_loaded, is_empty };
         self.queue_operation(slot, TableOperation::Install(Some(table)));
@@ -32,7 +32,7 @@ impl Lifecycle {
     }
 
     fn remove_table(&mut self, slot: Slot) {
-        self.scheduler.remove_slot(slot);
+        self.scheduler.detach_table(slot);
         self.get_changed_state(slot).table = OwnedTable::None;
         self.queue_operation(slot, TableOperation::Remove);
     }
@@ -148,10 +148,14 @@ impl Lifecycle {
                 Some(Goal::Retained)
             }
             _ if state.is_successor => Some(Goal::Successor),
+            // A node that was paused, evacuated or drained is going to need these keys again.
+            Some(_) if self.scheduler.get_roles().is_regular_slot(slot) => Some(Goal::Successor),
             _ => None,
         };
         match goal {
             Some(goal) => self.scheduler.set_goal(slot, placement.replicas, goal),
+            // The front end has yet to return the table.
+            None if old_goal.is_none() && state.pending_operation_count > 0 => {}
             None => self.scheduler.remove_slot(slot),
         }
     }
@@ -191,7 +195,7 @@ impl Lifecycle {
         let Some(&(_, start_time)) = preloads.peek() else { return false };
         let is_preloaded = |(slot, start_time)| {
             let is_full = memory.is_nearly_full() && !self.scheduler.can_lower_goal(slot);
-            self.scheduler.is_preloaded(slot, is_overdue(start_time) || is_full)
+            self.scheduler.is_preloaded(slot, is_overdue(start_time), is_full)
         };
         preload == Preload::Nothing
             || preloads.all(is_preloaded)

@@ -15,6 +15,7 @@ const MEMORY: MemoryStatus = MemoryStatus {
     limit_bytes: 1 << 30,
     used_bytes: 0,
     followed_bytes: 0,
+    selected_bytes: 0,
     excess_bytes: 0,
     is_eviction_futile: false,
 };

@@ -4,28 +4,16 @@ use std::io;
 use std::sync::Arc;
 
 use tercet_data::{FINGERPRINT_BITS, KeyHasher, LoadedKey, SegmentBuilder, SlotTable};
-use tercet_log::message::{HotKeyList, ReadItem, ReadOperation, ReadTarget};
+use tercet_log::message::{ReadItem, ReadOperation, ReadTarget};
 use tercet_log::{HashRange, REPLICA_COUNT};
 
 use super::scan::ScanGuard;
 use super::{Destination, Host, ItemStream, Report, Run, Work, make_item_error};
 use crate::follower::{Contents, ReadScope, Snapshot};
+use crate::selection::HotKeySelection;
 
 /// Bounds the time under a slot's lock.
 const PREFIXES_PER_CHECK: usize = 512;
-
-/// The first part of a list, which a table should hold.
-#[derive(Clone, Default)]
-pub(crate) struct HotKeySelection {
-    pub list: Arc<HotKeyList>,
-    pub prefix_count: usize,
-}
-
-impl HotKeySelection {
-    pub fn get_prefixes(&self) -> &[u32] {
-        &self.list.hash_prefixes[..self.prefix_count]
-    }
-}
 
 /// The read of all keys that have one hash prefix.
 struct PrefixRead<'a> {

@@ -14,12 +14,16 @@ use futures_util::future::{AbortHandle, Abortable, Pending, Shared, abortable, p
 use tercet_log::message::{ReadClass, ReadError, ReadItem, ReadOperation};
 use tercet_log::{LogPosition, Lsn, REPLICA_COUNT, RecordBatch, Slot};
 
-use super::{Destination, Host, HotKeySelection, ItemStream, Report, Run, StreamRequest, Work};
+use super::{Destination, Host, ItemStream, Report, Run, StreamRequest, Work};
 use crate::Priority;
 use crate::follower::Follower;
+use crate::selection::HotKeySelection;
 
 /// Clients wait for a catch-up, so it leaves a silent replica early.
 const CATCH_UP_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
+/// If no replica has answered in that time, the records are in the WAL. A replica that reads it reports
+/// progress twice a second, and a shorter timeout would only restart that pass.
+const WAL_READ_IDLE_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// A claim reads the last records itself, so a stream can deliver them in few, large batches.
 pub(crate) const FOLLOW_INTERVAL_MS: u8 = 100;
@@ -109,8 +113,10 @@ impl<H: Host> Run<'_, H> {
             let operation = ReadOperation::ReadLog { starts, committed_only: true };
             let request = StreamRequest {
                 class: ReadClass::Demand,
-                idle_timeout: CATCH_UP_IDLE_TIMEOUT
-                    * (1 + self.load.attempt / REPLICA_COUNT as u32),
+                idle_timeout: match self.load.attempt < REPLICA_COUNT as u32 {
+                    true => CATCH_UP_IDLE_TIMEOUT,
+                    false => WAL_READ_IDLE_TIMEOUT,
+                },
                 ..self.build_request(slot, operation)
             };
             self.read_logs(request, &mut followed).await;
@@ -173,7 +179,8 @@ impl<H: Host> Run<'_, H> {
                 }
                 ReadItem::LogEnd { slot, .. } => {
                     unanswered_slots.remove(&slot);
-                    followed.get(&slot).inspect(|next| get_follower(next).mark_log_end());
+                    let destination = followed.get(&slot).filter(|next| !next.is_cancelled());
+                    destination.inspect(|next| get_follower(next).mark_log_end());
                 }
                 ReadItem::Failed { slot, error: ReadError::TooOld } => {
                     unanswered_slots.remove(&slot);

@@ -18,7 +18,6 @@ use tercet_data::{FetchTicket, SlotTable};
 use tercet_log::message::{HotKeyList, ReadClass, ReadItem, ReadOperation, ReadTarget};
 use tercet_log::{HashRange, LogPosition, Slot};
 
-pub(crate) use self::hot_keys::HotKeySelection;
 pub use self::key::read_whole_key;
 pub(crate) use self::key::{KeyLoad, KeyResult, MemberRanges};
 pub(crate) use self::listing::Listing;
@@ -27,6 +26,7 @@ pub(crate) use self::log::{
 };
 pub(crate) use self::publishing::{Sweep, SweepSummary};
 use crate::follower::{Barrier, Follower};
+use crate::selection::HotKeySelection;
 use crate::{MemoryStatus, Priority};
 
 /// The limit on the wait for a response, until every replica has been tried.
@@ -195,6 +195,8 @@ pub(crate) enum Report {
     FailedHotKey,
     /// The new list of an owned slot.
     Swept(HotKeyList),
+    /// The size of an owned slot's keys that are in use, whether or not they are listed.
+    ActiveBytes(u64),
     CaughtUp(Box<SlotTable>),
     /// The followed table is of no use, for example because the records that it needs are gone.
     Lost,
@@ -272,6 +274,12 @@ impl<'a, H: Host> Run<'a, H> {
     fn build_request(&self, slot: Slot, operation: ReadOperation) -> StreamRequest {
         let Load { attempt, replica_offset, priority, .. } = *self.load;
         let class = match priority {
+            // Such a scan keeps no values, so it would not relieve an overloaded disk.
+            Priority::OwnedScan
+                if self.load.is_paced() && self.host.get_memory_status().is_nearly_full() =>
+            {
+                ReadClass::Maintenance
+            }
             Priority::DemandedKey
             | Priority::OwnedKey
             | Priority::OwnedHotKeys

@@ -23,12 +23,13 @@ pub(crate) struct Sweep {
     pub old_lists: Vec<Arc<HotKeyList>>,
     /// The hot keys of a resident slot take at most this percentage of its size, on average.
     pub max_percent: u64,
+    /// The number of owned slots, as a multiple of the node's own share.
+    pub share_count: f64,
 }
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct SweepSummary {
     pub key_count: u64,
-    pub active_bytes: u64,
 }
 
 impl<H: Host> Run<'_, H> {
@@ -39,7 +40,7 @@ impl<H: Host> Run<'_, H> {
         let max_key_bytes = LARGE_KEY_FACTOR * self.host.get_large_key_bytes();
         let mut budget_bytes = 0;
         for (destination, old_list) in self.load.destinations.iter().zip(&sweep.old_lists) {
-            let (slot, mut cursor) = (destination.slot, Some(0));
+            let (slot, mut cursor, mut active_bytes) = (destination.slot, Some(0), 0);
             let now_ms = self.host.read_access_time_ms(slot);
             while let Some(first_hash) = cursor {
                 let visit_keys = |table: &mut SlotTable| {
@@ -49,7 +50,7 @@ impl<H: Host> Run<'_, H> {
                         let memory_bytes = key_use.memory_bytes as u64;
                         summary.key_count += 1;
                         if key_use.is_reused && key_use.idle_seconds <= ACTIVE_SECONDS {
-                            summary.active_bytes += memory_bytes;
+                            active_bytes += memory_bytes;
                         }
                         if memory_bytes <= max_key_bytes {
                             budget_bytes += memory_bytes * percent;
@@ -62,8 +63,9 @@ impl<H: Host> Run<'_, H> {
                 cursor = next_hash.filter(|&hash| hash != 0);
                 builder.limit_candidates();
             }
+            self.add_report(destination, Report::ActiveBytes(active_bytes));
         }
-        let max_bytes = self.host.get_memory_status().get_max_hot_set_bytes();
+        let max_bytes = self.host.get_memory_status().get_max_hot_set_bytes(sweep.share_count);
         let mut lists = builder.finish(max_bytes.min(budget_bytes / 100));
         for (destination, old_list) in self.load.destinations.iter().zip(&sweep.old_lists) {
             let slot = destination.slot;

@@ -41,7 +41,7 @@ impl LoadScheduler {
     }
 
     pub(super) fn finish_catch_up(&mut self, slot: Slot, table: Option<Box<SlotTable>>) {
-        self.remove_slot(slot);
+        self.detach_table(slot);
         self.caught_up_tables.push((slot, table));
     }
 

@@ -46,6 +46,10 @@ impl Goal {
         }
     }
 
+    pub(super) fn is_handoff(self) -> bool {
+        matches!(self, Self::HotKeys | Self::AllKeys)
+    }
+
     /// Whether the slot is listed periodically.
     pub(super) fn follows_listings(self) -> bool {
         matches!(self, Self::Successor | Self::HotKeys)
@@ -74,6 +78,9 @@ pub(super) struct Entry {
     pub log_count: u32,
     pub apply_count: u32,
     pub scan_count: u32,
+    pub trim_count: u32,
+    /// The size of an owned table's keys that the last sweep found in use.
+    pub active_bytes: u64,
     /// The last one. Its large keys are kept only for [`Goal::Successor`].
     pub listing: Option<Box<Listing>>,
     pub is_listing_stale: bool,
@@ -97,6 +104,8 @@ impl Entry {
             log_count: 0,
             apply_count: 0,
             scan_count: 0,
+            trim_count: 0,
+            active_bytes: 0,
             listing: None,
             is_listing_stale: false,
             write_rate: 0.0,
@@ -117,6 +126,7 @@ impl Entry {
             Work::Follow(_) | Work::CatchUp { .. } => Some(&mut self.log_count),
             Work::Apply => Some(&mut self.apply_count),
             Work::Scan(_) => Some(&mut self.scan_count),
+            Work::Trim(..) => Some(&mut self.trim_count),
             Work::HotKeys(_) => Some(&mut self.hot_keys.loading_count),
             _ => None,
         }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tercet_cluster::ReplicaSet;
-use tercet_log::Time;
+use tercet_log::{Slot, Time};
 
 use super::LoadScheduler;
 use super::entry::Goal;
@@ -73,7 +73,12 @@ impl LoadScheduler {
             self.log_streams.streams.insert(group, stream);
             let destinations = slots.iter().map(|&slot| self.entries[slot].destination.clone());
             let load = Load::new(Work::Follow(subscription), destinations.collect(), group.1);
-            self.push_load(now, load);
+            // The replica in the node's zone may have been absent too, and would report the end of a log
+            // that lacks that whole time.
+            let is_return =
+                |&slot: &Slot| self.hot_keys.roles.is_return(slot, self.entries[slot].goal);
+            let replica_offset = slots.iter().any(is_return).into();
+            self.push_load(now, Load { replica_offset, ..load });
         }
     }
 

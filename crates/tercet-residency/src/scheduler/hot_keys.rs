@@ -5,15 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tercet_cluster::ReplicaSet;
-use tercet_data::FINGERPRINT_BITS;
 use tercet_log::message::HotKeyList;
-use tercet_log::{REPLICA_COUNT, Slot, SlotRange, Time};
+use tercet_log::{REPLICA_COUNT, Slot, Time};
 
+use super::LoadScheduler;
+use super::budget::{Purpose, Roles};
 use super::entry::{Entry, Goal};
+use super::scans::ScanPolicy;
 use super::warmth::WarmUps;
-use super::{LoadScheduler, MemoryStatus};
 use crate::Priority;
-use crate::load::{Destinations, HotKeySelection, Load, Sweep, SweepSummary, Work};
+use crate::load::{Destinations, Load, Sweep, SweepSummary, Work};
+use crate::selection::{Cutoff, HotKeySelection};
 
 /// Sweeps are spaced so that they take about 3% of a core.
 const SWEPT_KEYS_PER_SECOND: f64 = 300_000.0;
@@ -22,14 +24,15 @@ const SWEEPS_PER_REFRESH: u32 = 8;
 const MAX_PREFIXES_PER_LOAD: usize = 128;
 const MAX_PREFIXES_PER_REQUEST: usize = 64 << 10;
 const MAX_SLOTS_PER_CHECK: usize = 256;
-/// A table that cannot hold its whole list holds the prefixes below some number of these steps.
-const FRACTION_STEP_COUNT: u64 = 64;
+/// A node that has lost a neighbour owns one and a half shares.
+const MAX_SHARE_COUNT: f64 = 1.5;
 
 /// What the scheduler knows about one slot's hot keys.
 #[derive(Default)]
 pub(super) struct HotKeyState {
     /// Of the last list that was read or published.
     pub selection: HotKeySelection,
+    pub cutoff: Cutoff,
     /// The table must be compared with `selection`.
     pub is_check_due: bool,
     pub is_checked: bool,
@@ -38,57 +41,55 @@ pub(super) struct HotKeyState {
     /// The most that any check has found.
     max_missing_count: usize,
     pub loading_count: u32,
+    /// The keys that the table held under its previous goal. It applies until the first check.
+    inherited_count: usize,
 }
 
 impl HotKeyState {
-    pub fn new(selection: HotKeySelection) -> Self {
-        Self { is_check_due: selection.prefix_count > 0, selection, ..Self::default() }
+    /// The state for an empty table of the same slot.
+    pub fn copy_list(&self) -> Self {
+        let (selection, cutoff) = (self.selection.clone(), self.cutoff);
+        Self { is_check_due: selection.count_keys() > 0, selection, cutoff, ..Self::default() }
+    }
+
+    /// The state for the same table under another goal.
+    pub fn inherit_table(&self) -> Self {
+        Self { inherited_count: self.count_loaded_keys(), ..self.copy_list() }
     }
 
     pub fn count_missing_keys(&self) -> usize {
         match self.is_checked {
             true => self.missing_prefixes.len() + self.loading_count as usize,
-            false => self.selection.prefix_count,
+            false => self.selection.count_keys(),
         }
     }
 
     pub fn count_loaded_keys(&self) -> usize {
-        self.selection.prefix_count.saturating_sub(self.count_missing_keys())
+        match self.is_checked {
+            true => self.selection.count_keys().saturating_sub(self.count_missing_keys()),
+            false => self.inherited_count,
+        }
     }
-
-    pub fn estimate_memory_bytes(&self) -> u64 {
-        let HotKeySelection { list, prefix_count } = &self.selection;
-        list.memory_bytes / list.hash_prefixes.len().max(1) as u64 * *prefix_count as u64
-    }
-}
-
-/// Why a table is followed, in the order in which tables get memory and disk reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Purpose {
-    Handoff,
-    Takeover,
-    /// The node is the slot's read replica, and another is its successor.
-    Reads,
 }
 
 /// The node's state, beside that of its slots.
 pub(super) struct HotKeyPlanner {
     /// The cluster version has the lists.
     pub is_enabled: bool,
-    /// The slots whose successor the node is, in ascending order.
-    successor_ranges: Vec<SlotRange>,
-    /// By [`Purpose`], the part of the tables' lists that fits in memory, in steps.
-    step_counts: [u64; 3],
+    pub roles: Roles,
+    /// By [`Purpose`], the part of the tables' lists that fits in memory.
+    pub cutoffs: [Cutoff; Purpose::ALL.len()],
     /// Includes the slots that have missing prefixes.
     missing_slots: BTreeSet<(Priority, Option<Purpose>, Slot)>,
     load_counts: BTreeMap<Priority, usize>,
     /// Where the last load began in `missing_slots`, as a fraction of them.
     load_phase: f64,
+    /// Of the last load that did not prefer the nearest replica.
+    replica_offset: usize,
     pub warm_ups: WarmUps,
     /// `None` while a sweep runs.
     sweep_time: Option<Time>,
     sweep_count: u32,
-    active_bytes: u64,
     /// The hot keys of the last sweep, and those of the last whose publication has ended.
     swept_count: u64,
     pub published_count: u64,
@@ -98,15 +99,15 @@ impl HotKeyPlanner {
     pub fn new() -> Self {
         Self {
             is_enabled: false,
-            successor_ranges: vec![SlotRange::ALL],
-            step_counts: [FRACTION_STEP_COUNT; 3],
+            roles: Roles::default(),
+            cutoffs: Default::default(),
             missing_slots: BTreeSet::new(),
             load_counts: BTreeMap::new(),
             load_phase: 0.0,
+            replica_offset: 0,
             warm_ups: WarmUps::default(),
             sweep_time: Some(Time(0)),
             sweep_count: 0,
-            active_bytes: 0,
             swept_count: 0,
             published_count: 0,
         }
@@ -124,36 +125,23 @@ impl HotKeyPlanner {
         }
     }
 
-    /// `None` if the table holds its whole list in any case.
-    pub fn find_purpose(&self, entry: &Entry) -> Option<Purpose> {
-        let (ranges, slot) = (&self.successor_ranges, entry.destination.slot);
-        let range = ranges.get(ranges.partition_point(|range| range.last < slot));
-        match entry.goal {
-            Goal::HotKeys => Some(Purpose::Handoff),
-            Goal::Successor if range.is_some_and(|range| range.contains(slot)) => {
-                Some(Purpose::Takeover)
-            }
-            Goal::Successor => Some(Purpose::Reads),
-            _ => None,
-        }
+    pub fn get_cutoff(&self, entry: &Entry) -> Cutoff {
+        let purpose = self.roles.find_purpose(entry);
+        purpose.map_or(Cutoff::NONE, |purpose| self.cutoffs[purpose as usize])
     }
 
     /// Selects the part of `list` that fits.
     pub fn set_list(&self, entry: &mut Entry, list: Arc<HotKeyList>) {
-        let step_count = (self.find_purpose(entry))
-            .map_or(FRACTION_STEP_COUNT, |purpose| self.step_counts[purpose as usize]);
-        let end_prefix = (step_count << FINGERPRINT_BITS) / FRACTION_STEP_COUNT;
-        let is_selected = |&prefix: &u32| u64::from(prefix) < end_prefix;
-        let prefix_count = list.hash_prefixes.partition_point(is_selected);
-        let (selection, state) = (HotKeySelection { list, prefix_count }, &mut entry.hot_keys);
+        let cutoff = self.get_cutoff(entry);
+        let (selection, state) = (HotKeySelection::new(list, cutoff), &mut entry.hot_keys);
         state.is_check_due |= selection.get_prefixes() != state.selection.get_prefixes();
-        state.selection = selection;
+        (state.selection, state.cutoff) = (selection, cutoff);
     }
 
     pub fn set_missing_prefixes(&mut self, slot: Slot, entry: &mut Entry, prefixes: Vec<u32>) {
         let priority = entry.goal.get_hot_key_priority();
         if !prefixes.is_empty() {
-            self.missing_slots.insert((priority, self.find_purpose(entry), slot));
+            self.missing_slots.insert((priority, self.roles.find_purpose(entry), slot));
         }
         let state = &mut entry.hot_keys;
         let added_count = prefixes.len().saturating_sub(state.max_missing_count);
@@ -171,49 +159,6 @@ impl LoadScheduler {
 
     pub fn has_hot_key_lists(&self) -> bool {
         self.hot_keys.is_enabled
-    }
-
-    /// Other slots with [`Goal::Successor`] are followed only for reads. `ranges` are in ascending order.
-    pub fn set_successor_ranges(&mut self, ranges: Vec<SlotRange>) {
-        if ranges != self.hot_keys.successor_ranges {
-            self.hot_keys.successor_ranges = ranges;
-            self.select_hot_keys(|_, entry| entry.goal == Goal::Successor);
-        }
-    }
-
-    /// Selects the keys of the tables that `is_changed` accepts again.
-    fn select_hot_keys(&mut self, is_changed: impl Fn(&HotKeyPlanner, &Entry) -> bool) {
-        for &slot in &self.active_slots {
-            let entry = self.entries.get_mut(slot);
-            if let Some(entry) = entry.filter(|entry| is_changed(&self.hot_keys, entry)) {
-                self.hot_keys.set_list(entry, entry.hot_keys.selection.list.clone());
-            }
-        }
-    }
-
-    /// Divides the memory for followed keys. Handoffs come first, since their slots are about to be owned.
-    pub(super) fn fit_hot_keys(&mut self, memory: MemoryStatus, large_key_bytes: u64) {
-        let mut budget_bytes = memory.get_followed_budget(self.hot_keys.active_bytes);
-        budget_bytes = budget_bytes.saturating_sub(large_key_bytes);
-        let mut listed_bytes = [0; 3];
-        for (_, entry) in self.iter_active_entries() {
-            if let Some(purpose) = self.hot_keys.find_purpose(entry) {
-                listed_bytes[purpose as usize] += entry.hot_keys.selection.list.memory_bytes;
-            }
-        }
-        for purpose in [Purpose::Handoff, Purpose::Takeover, Purpose::Reads] {
-            let (index, listed_bytes) = (purpose as usize, listed_bytes[purpose as usize]);
-            let max_count = budget_bytes.saturating_mul(FRACTION_STEP_COUNT) / listed_bytes.max(1);
-            budget_bytes = budget_bytes.saturating_sub(listed_bytes);
-            let (old_count, step_count) =
-                (self.hot_keys.step_counts[index], max_count.min(FRACTION_STEP_COUNT));
-            // Growth by one step would soon be undone, and costs disk reads.
-            if step_count == old_count || max_count == old_count + 1 {
-                continue;
-            }
-            self.hot_keys.step_counts[index] = step_count;
-            self.select_hot_keys(|planner, entry| planner.find_purpose(entry) == Some(purpose));
-        }
     }
 
     /// Starts the checks that are due among `slots`.
@@ -239,6 +184,10 @@ impl LoadScheduler {
         for priority in
             [Priority::OwnedHotKeys, Priority::HandoffHotKeys, Priority::SuccessorHotKeys]
         {
+            if self.scan_policy == ScanPolicy::BeforeHotKeys && priority != Priority::HandoffHotKeys
+            {
+                continue;
+            }
             while self
                 .hot_keys
                 .load_counts
@@ -246,7 +195,13 @@ impl LoadScheduler {
                 .is_none_or(|&count| count < self.config.stream_count)
                 && let Some((destinations, prefixes)) = self.take_missing_prefixes(priority)
             {
-                self.push_load(now, Load::new(Work::HotKeys(prefixes), destinations, priority));
+                let mut load = Load::new(Work::HotKeys(prefixes), destinations, priority);
+                // A warm-up uses all three disks. The keys that become hot later stay within the zone.
+                if priority != Priority::SuccessorHotKeys || self.status.awaited_hot_key_count > 0 {
+                    self.hot_keys.replica_offset += 1;
+                    load.replica_offset = self.hot_keys.replica_offset;
+                }
+                self.push_load(now, load);
             }
             if self.hot_keys.load_counts.get(&priority).is_none_or(|&count| count == 0) {
                 self.hot_keys.warm_ups.finish_warm_up(priority);
@@ -294,16 +249,20 @@ impl LoadScheduler {
             return;
         }
         // A table that still lacks its published keys would replace their list by a shorter one.
-        let entries = self.entries.iter_range(SlotRange::ALL).filter(|(_, entry)| {
-            entry.goal == Goal::Owned
-                && entry.listing.is_some()
-                && entry.hot_keys.count_missing_keys() == 0
-        });
+        let entries = (self.owned_slots.iter().map(|&slot| &self.entries[slot]))
+            .filter(|entry| entry.listing.is_some() && entry.hot_keys.count_missing_keys() == 0);
         let (destinations, old_lists) = entries
-            .map(|(_, entry)| (entry.destination.clone(), entry.hot_keys.selection.list.clone()))
+            .map(|entry| (entry.destination.clone(), entry.hot_keys.selection.list.clone()))
             .unzip();
         planner.sweep_time = None;
-        let work = Work::Sweep(Sweep { old_lists, max_percent });
+        let preferred_count: usize =
+            planner.roles.preferred_ranges.iter().map(|range| range.slot_count()).sum();
+        // Slots that a balancing is taking away are no further share.
+        let regular_count =
+            self.owned_slots.iter().filter(|&&slot| planner.roles.is_regular_slot(slot)).count();
+        let share_count =
+            (regular_count as f64 / preferred_count.max(1) as f64).clamp(1.0, MAX_SHARE_COUNT);
+        let work = Work::Sweep(Sweep { old_lists, max_percent, share_count });
         self.push_load(now, Load::new(work, destinations, Priority::SuccessorHotKeys));
     }
 
@@ -318,13 +277,12 @@ impl LoadScheduler {
         let planner = &mut self.hot_keys;
         planner.sweep_time = Some(now + delay.max(self.config.listing_interval));
         planner.sweep_count = (planner.sweep_count + 1) % SWEEPS_PER_REFRESH;
-        planner.active_bytes = summary.active_bytes;
         planner.swept_count = lists.iter().map(|list| list.hash_prefixes.len() as u64).sum();
         let mut requests = BTreeMap::<ReplicaSet, Vec<(Vec<_>, usize)>>::new();
         for list in lists.into_iter().map(Arc::new) {
             let Some(entry) = self.entries.get_mut(list.slot) else { continue };
             let prefix_count = list.hash_prefixes.len();
-            let selection = HotKeySelection { list: list.clone(), prefix_count };
+            let selection = HotKeySelection::new(list.clone(), Cutoff::NONE);
             let old_list = std::mem::replace(&mut entry.hot_keys.selection, selection).list;
             (entry.hot_keys.is_checked, entry.hot_keys.is_check_due) = (true, false);
             if old_list.hash_prefixes == list.hash_prefixes && planner.sweep_count != 0 {

@@ -1,10 +1,12 @@
 //! Plans the loads that bring each slot's table to its goal (`journal/cold-load-scheduler.md`).
 
+mod budget;
 pub(crate) mod catch_up;
 mod entry;
 mod following;
 mod hot_keys;
 mod queue;
+mod scans;
 mod successors;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -20,12 +22,14 @@ use tercet_cluster::ReplicaSet;
 use tercet_data::{KeyHasher, SlotTable};
 use tercet_log::{HashRange, LogPosition, Slot, SlotRange, Time};
 
+pub(crate) use self::budget::Roles;
 use self::catch_up::CatchUp;
 use self::entry::{Entry, KeyState};
 pub(crate) use self::entry::{Goal, KeyWaiter};
 use self::following::LogStreams;
 use self::hot_keys::{HotKeyPlanner, HotKeyState};
 use self::queue::LoadQueue;
+use self::scans::ScanPolicy;
 use crate::follower::{FollowedTables, Follower};
 use crate::load::{Destination, Destinations, KeyLoad, Listing, Load, Outcome, Report, Work};
 use crate::slot_array::SlotArray;
@@ -55,6 +59,8 @@ pub struct SchedulerConfig {
     pub hot_set_percent: u8,
     /// Kept at the size of all followed tables.
     pub followed_bytes: Arc<AtomicU64>,
+    /// Kept at the size of the hot keys that followed tables should hold.
+    pub selected_bytes: Arc<AtomicU64>,
     /// Kept at the estimated size of the large keys that are being built.
     pub loading_bytes: Arc<AtomicU64>,
     pub followed_tables: Arc<FollowedTables>,
@@ -70,6 +76,8 @@ pub struct LoadStatus {
     pub excess_large_key_count: u32,
     /// The hot keys that the node should hold for other nodes' slots.
     pub followed_hot_key_count: u64,
+    /// Those that a takeover or a move would need too, and that do not fit in its memory.
+    pub excess_hot_key_count: u64,
     /// The hot keys of any slot that it has yet to load.
     pub missing_hot_key_count: u64,
     /// Those for which a handoff or a restart of another node waits.
@@ -85,9 +93,14 @@ pub(crate) struct LoadScheduler {
     pub hasher: KeyHasher,
     /// The node answers reads from followed tables, so each successor needs one.
     pub serves_reads: bool,
+    /// A handoff of some of the node's slots waits for its target to load them.
+    pub has_preloading_target: bool,
     entries: SlotArray<Entry>,
+    /// The hot keys of tables that are on their way between the scheduler and the front end.
+    detached_hot_keys: SlotArray<HotKeyState>,
     /// Includes every entry that needs periodic work, so that the others cost an idle node nothing.
     active_slots: BTreeSet<Slot>,
+    owned_slots: BTreeSet<Slot>,
     /// Owned slots whose first loading has not finished.
     pub loading_slots: BTreeSet<Slot>,
     queue: LoadQueue,
@@ -100,6 +113,7 @@ pub(crate) struct LoadScheduler {
     pass_time: Time,
     /// As of the last pass.
     status: LoadStatus,
+    scan_policy: ScanPolicy,
     listing_time: Time,
     catch_up_deadlines: BTreeSet<Time>,
     /// The tables of finished catch-ups, or `None` where they failed.
@@ -115,14 +129,18 @@ impl LoadScheduler {
             config,
             hasher: KeyHasher::new(0),
             serves_reads: false,
+            has_preloading_target: false,
             entries: SlotArray::new(),
+            detached_hot_keys: SlotArray::new(),
             active_slots: BTreeSet::new(),
+            owned_slots: BTreeSet::new(),
             loading_slots: BTreeSet::new(),
             due_slots: BTreeSet::new(),
             log_streams: LogStreams::default(),
             tick_time: Time(0),
             pass_time: Time(0),
             status: LoadStatus::default(),
+            scan_policy: ScanPolicy::AfterHotKeys,
             listing_time: Time(0),
             catch_up_deadlines: BTreeSet::new(),
             caught_up_tables: Vec::new(),
@@ -149,11 +167,22 @@ impl LoadScheduler {
             Some(entry) if entry.goal == goal => entry.replicas = replicas,
             Some(entry) if goal != Goal::Owned => {
                 let destination = Destination::new(slot, entry.get_follower().cloned());
+                // Only the stream that starts now shows whether the table is current.
+                if !entry.goal.is_handoff() && self.hot_keys.roles.is_return(slot, goal) {
+                    entry.get_follower().inspect(|follower| follower.clear_log_end());
+                }
+                let hot_keys = entry.hot_keys.inherit_table();
                 *entry = Entry::new(goal, replicas, destination);
+                entry.hot_keys = hot_keys;
             }
             _ => self.insert_entry(slot, Entry::new(goal, replicas, Destination::new(slot, None))),
         }
-        self.loading_slots.extend((goal == Goal::Owned).then_some(slot));
+        if goal == Goal::Owned {
+            self.owned_slots.insert(slot);
+            self.loading_slots.insert(slot);
+        } else {
+            self.owned_slots.remove(&slot);
+        }
         self.update_loading_slots(slot);
         self.active_slots.insert(slot);
         self.due_slots.insert(slot);
@@ -183,8 +212,21 @@ impl LoadScheduler {
         self.insert_entry(slot, Entry::new(Goal::Retained, replicas, destination));
     }
 
+    /// Like [`Self::remove_slot`], but the slot's next table starts with the same list of hot keys.
+    pub fn detach_table(&mut self, slot: Slot) {
+        let hot_keys = self.entries.get(slot).map(|entry| entry.hot_keys.inherit_table());
+        self.remove_entry(slot);
+        hot_keys.into_iter().for_each(|state| self.detached_hot_keys.insert(slot, state));
+    }
+
     pub fn remove_slot(&mut self, slot: Slot) {
+        self.detached_hot_keys.remove(slot);
+        self.remove_entry(slot);
+    }
+
+    fn remove_entry(&mut self, slot: Slot) {
         self.pass_time = Time(0);
+        self.owned_slots.remove(&slot);
         self.loading_slots.remove(&slot);
         if let Some(entry) = self.entries.remove(slot)
             && let Some(follower) = entry.get_follower().cloned()
@@ -196,8 +238,15 @@ impl LoadScheduler {
         }
     }
 
-    fn insert_entry(&mut self, slot: Slot, entry: Entry) {
-        self.remove_slot(slot);
+    fn insert_entry(&mut self, slot: Slot, mut entry: Entry) {
+        self.remove_entry(slot);
+        if (entry.goal == Goal::Owned || entry.get_follower().is_some())
+            && let Some(hot_keys) = self.detached_hot_keys.remove(slot)
+        {
+            entry.hot_keys = *hot_keys;
+            let list = entry.hot_keys.selection.list.clone();
+            self.hot_keys.set_list(&mut entry, list);
+        }
         if let Some(follower) = entry.get_follower() {
             self.config.followed_tables.set_follower(slot, Some(follower.clone()));
         }
@@ -216,8 +265,9 @@ impl LoadScheduler {
         let mut new_entry = Entry::new(goal, replicas, Destination::new(slot, follower));
         (new_entry.listing, new_entry.write_rate) = (listing, entry.write_rate);
         new_entry.size_ratios = std::mem::take(&mut entry.size_ratios);
-        new_entry.hot_keys = HotKeyState::new(entry.hot_keys.selection.clone());
+        new_entry.hot_keys = entry.hot_keys.copy_list();
         new_entry.needs_trimming = false;
+        self.detached_hot_keys.remove(slot);
         self.insert_entry(slot, new_entry);
     }
 
@@ -246,11 +296,15 @@ impl LoadScheduler {
         self.queue.iter_demanded_keys().map(|key| key.estimated_bytes).sum()
     }
 
-    /// Whether a handoff of `slot` should go ahead. `is_overdue` waives the small keys.
-    pub fn is_preloaded(&self, slot: Slot, is_overdue: bool) -> bool {
+    /// Whether a handoff of `slot` should go ahead. `is_full` waives the small keys, and `is_overdue`
+    /// the log too.
+    pub fn is_preloaded(&self, slot: Slot, is_overdue: bool, is_full: bool) -> bool {
         self.entries.get(slot).is_some_and(|entry| match entry.get_follower() {
             None => entry.listing.is_some(),
             Some(_) if is_overdue => entry.has_large_keys_loaded(),
+            Some(follower) if is_full => {
+                entry.has_large_keys_loaded() && follower.has_reached_log_end()
+            }
             Some(follower) => entry.is_loaded() && follower.is_current(),
         })
     }
@@ -307,6 +361,7 @@ impl LoadScheduler {
                 }
                 Report::FailedHotKey => entry.hot_keys.is_check_due = true,
                 Report::Swept(list) => swept_lists.push(list),
+                Report::ActiveBytes(bytes) => entry.active_bytes = bytes,
                 Report::CaughtUp(table) => self.finish_catch_up(slot, Some(table)),
                 Report::Lost => self.handle_lost_table(slot),
             }
@@ -465,10 +520,14 @@ impl LoadScheduler {
         if self.poll_due_slots(now) || is_pass {
             self.update_log_streams(now);
         }
+        if is_pass {
+            self.scan_policy = self.select_scan_policy(memory);
+        }
         self.start_hot_key_loads(now);
         if is_pass {
             self.status = self.compute_status();
         }
+        self.queue.are_scans_paused = self.scan_policy == ScanPolicy::Paused;
         self.queue.start_loads(now, memory.get_demand_budget())
     }
 

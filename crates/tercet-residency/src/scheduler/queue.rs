@@ -16,6 +16,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 pub(super) struct LoadQueue {
     max_running_count: usize,
+    /// No scan of an owned slot starts.
+    pub are_scans_paused: bool,
     /// By priority, by whether the load is new work, and by age. The keys that are being built
     /// finish before others begin.
     waiting: BTreeMap<(Priority, bool, u64), Load>,
@@ -33,6 +35,7 @@ impl LoadQueue {
             Default::default();
         Self {
             max_running_count,
+            are_scans_paused: false,
             waiting,
             demanded_keys,
             delayed,
@@ -119,7 +122,8 @@ impl LoadQueue {
         while let Some((&position, load)) = self.waiting.range((min_priority, false, 0)..).next() {
             let priority = position.0;
             let running_count: usize = self.running_counts.range(..=priority).map(|e| e.1).sum();
-            if running_count >= self.max_running_count {
+            let is_paused = self.are_scans_paused && priority == Priority::OwnedScan;
+            if running_count >= self.max_running_count || is_paused {
                 break;
             }
             if priority == Priority::DemandedKey && !self.can_start(load, demand_budget_bytes) {

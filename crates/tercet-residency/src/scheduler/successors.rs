@@ -7,7 +7,6 @@ use tercet_log::{Slot, Time};
 
 use super::entry::{Entry, Goal, KeyState};
 use super::{LoadScheduler, MemoryStatus};
-use crate::Priority;
 use crate::load::{Load, Work};
 
 /// A slot that is followed counts as this much busier, so that two slots do not take turns.
@@ -33,7 +32,7 @@ fn select_keys(entry: &Entry, budget_bytes: &mut u64) -> Vec<(Bytes, u64)> {
     }
     // The table also holds the records that wait for a load, and estimates can be low.
     let memory_bytes =
-        entry.get_memory_bytes().saturating_sub(entry.hot_keys.estimate_memory_bytes());
+        entry.get_memory_bytes().saturating_sub(entry.hot_keys.selection.memory_bytes);
     match old_budget_bytes.checked_sub(memory_bytes) {
         Some(remaining_bytes) => *budget_bytes = remaining_bytes.min(*budget_bytes),
         None => (*budget_bytes, keys) = (old_budget_bytes, Vec::new()),
@@ -48,28 +47,28 @@ impl LoadScheduler {
         for (slot, entry) in self.iter_active_entries().filter(|(_, e)| e.goal == Goal::Successor) {
             let Some(listing) = &entry.listing else { continue };
             let is_followed = entry.get_follower().is_some();
-            if is_followed != (self.serves_reads || entry.hot_keys.selection.prefix_count > 0)
+            if is_followed != (self.serves_reads || entry.hot_keys.selection.count_keys() > 0)
                 || entry.needs_trimming
                 || !(listing.large_keys.is_empty() && entry.keys.is_empty())
             {
                 let factor = if is_followed { INCUMBENT_FACTOR } else { 1.0 };
                 let rank = Reverse(((entry.write_rate * factor) as u64, is_followed));
-                candidates.push((self.hot_keys.find_purpose(entry), rank, slot));
+                candidates.push((self.hot_keys.roles.find_purpose(entry), rank, slot));
             }
         }
         candidates.sort_unstable();
         let mut budget_bytes = memory.get_large_key_budget();
-        for (.., slot) in candidates {
-            let keys = select_keys(&self.entries[slot], &mut budget_bytes);
-            self.follow_keys(now, slot, keys);
-        }
+        let select = |(_, _, slot)| (slot, select_keys(&self.entries[slot], &mut budget_bytes));
+        let large_keys = Vec::from_iter(candidates.into_iter().map(select));
+        // A table is trimmed to its selection, so that must be current.
         self.fit_hot_keys(memory, memory.get_large_key_budget() - budget_bytes);
+        large_keys.into_iter().for_each(|(slot, keys)| self.follow_keys(now, slot, keys));
     }
 
     fn follow_keys(&mut self, now: Time, slot: Slot, keys: Vec<(Bytes, u64)>) {
         let entry = &self.entries[slot];
         let is_needed =
-            self.serves_reads || !keys.is_empty() || entry.hot_keys.selection.prefix_count > 0;
+            self.serves_reads || !keys.is_empty() || entry.hot_keys.selection.count_keys() > 0;
         if is_needed != entry.get_follower().is_some() {
             self.replace_follower(slot, is_needed);
         }
@@ -78,36 +77,55 @@ impl LoadScheduler {
             matches!(state, KeyState::Loaded) && !keys.iter().any(|selected| selected.0 == key)
         };
         let unused_count = entry.keys.extract_if(.., is_unused).count();
-        if std::mem::take(&mut entry.needs_trimming) || unused_count > 0 {
-            let large_keys = keys.iter().map(|(key, _)| key.clone()).collect();
-            let work = Work::Trim(large_keys, entry.hot_keys.selection.clone());
-            let destinations = vec![entry.destination.clone()];
-            self.push_load(now, Load::new(work, destinations, Priority::SuccessorKey));
+        if entry.needs_trimming || unused_count > 0 {
+            self.trim_table(now, slot, keys.iter().map(|(key, _)| key.clone()).collect());
         }
         for (key, estimated_bytes) in keys {
             self.start_key(now, slot, key, estimated_bytes);
         }
     }
 
-    /// Owned slots come first. A retained table that does not fit is reduced to a successor's keys.
+    /// Owned slots come first. A table that does not fit is reduced to its large keys and hot keys.
     pub(super) fn shrink_retained_tables(&mut self, now: Time, memory: MemoryStatus) {
-        let mut excess_bytes = memory.excess_bytes;
+        self.limit_full_preloads(now, memory);
+        let mut excess_bytes = memory.get_retained_excess();
         let mut slots = Vec::new();
         for (slot, entry) in self.iter_active_entries().rev() {
             if excess_bytes == 0 {
                 break;
             }
-            if entry.needs_trimming && matches!(entry.goal, Goal::Retained | Goal::Successor) {
+            let is_whole = entry.needs_trimming
+                && matches!(entry.goal, Goal::Retained | Goal::Successor | Goal::HotKeys);
+            if is_whole || entry.trim_count > 0 {
                 excess_bytes = excess_bytes.saturating_sub(entry.get_memory_bytes());
-                slots.extend((entry.goal == Goal::Retained).then_some((slot, entry.replicas)));
+                slots.extend(is_whole.then_some(slot));
             }
         }
-        for (slot, replicas) in slots {
-            self.set_goal(slot, replicas, Goal::Successor);
+        for slot in slots {
+            let entry = &self.entries[slot];
+            match entry.goal {
+                Goal::Retained => self.set_goal(slot, entry.replicas, Goal::Successor),
+                Goal::HotKeys if entry.listing.is_some() => self.trim_handoff_table(now, slot),
+                _ => {}
+            }
         }
-        self.limit_full_preloads(now, memory);
+        let excess_bytes = if memory.is_eviction_futile { u64::MAX } else { excess_bytes };
         self.drop_handoff_tables(memory.get_followed_excess().min(excess_bytes));
         self.plan_successors(now, memory);
+    }
+
+    fn trim_handoff_table(&mut self, now: Time, slot: Slot) {
+        let large_keys = self.entries[slot].keys.keys().cloned().collect();
+        self.trim_table(now, slot, large_keys);
+    }
+
+    /// Reduces a followed table to `large_keys` and its hot keys.
+    fn trim_table(&mut self, now: Time, slot: Slot, large_keys: Vec<Bytes>) {
+        let entry = self.entries.get_mut(slot).expect("the table has an entry");
+        entry.needs_trimming = false;
+        let work = Work::Trim(large_keys, entry.hot_keys.selection.clone());
+        let load = Load::new(work, vec![entry.destination.clone()], entry.goal.get_key_priority());
+        self.push_load(now, load);
     }
 
     /// Whether the slot's preload of all keys becomes one of hot keys if memory is short.
@@ -130,11 +148,9 @@ impl LoadScheduler {
             let entry = &self.entries[slot];
             let is_scanned = entry.listing.is_some() && entry.get_follower().is_some();
             let large_keys = entry.keys.keys().cloned().collect();
-            let work = Work::Trim(large_keys, entry.hot_keys.selection.clone());
             self.set_goal(slot, entry.replicas, Goal::HotKeys);
             if is_scanned {
-                let destinations = vec![self.entries[slot].destination.clone()];
-                self.push_load(now, Load::new(work, destinations, Priority::HandoffKey));
+                self.trim_table(now, slot, large_keys);
             }
         }
     }
@@ -147,8 +163,7 @@ impl LoadScheduler {
         }
         let mut tables = Vec::from_iter(self.iter_active_entries().filter_map(|(slot, entry)| {
             let follower = entry.get_follower()?;
-            let is_handoff = entry.goal.get_key_priority() == Priority::HandoffKey;
-            is_handoff.then(|| (follower.get_memory_bytes(), slot))
+            entry.goal.is_handoff().then(|| (follower.get_memory_bytes(), slot))
         }));
         tables.sort_unstable();
         while let Some((bytes, slot)) = tables.pop().filter(|_| excess_bytes > 0) {

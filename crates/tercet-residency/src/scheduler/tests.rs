@@ -3,6 +3,7 @@ use tercet_log::NodeId;
 use tercet_log::message::HotKeyList;
 
 use super::*;
+use crate::selection::get_size_class;
 
 pub(crate) fn create_config() -> SchedulerConfig {
     SchedulerConfig {
@@ -11,6 +12,7 @@ pub(crate) fn create_config() -> SchedulerConfig {
         listing_interval: Duration::from_secs(5),
         hot_set_percent: 100,
         followed_bytes: Arc::default(),
+        selected_bytes: Arc::default(),
         loading_bytes: Arc::default(),
         followed_tables: Arc::default(),
     }
@@ -18,6 +20,11 @@ pub(crate) fn create_config() -> SchedulerConfig {
 
 pub(super) fn create_scheduler() -> LoadScheduler {
     LoadScheduler::new(create_config())
+}
+
+fn make_successor_roles(slot: Slot) -> Roles {
+    let ranges = vec![SlotRange::new(slot, slot)];
+    Roles { regular_ranges: ranges.clone(), successor_ranges: ranges, ..Roles::default() }
 }
 
 /// As after a listing with `key_count` hot keys, and a check that finds `missing_count` of them missing.
@@ -72,7 +79,7 @@ fn handoff_waits_for_slow_reads_unless_its_list_changes_as_fast() {
 #[test]
 fn read_replica_gets_disk_reads_and_memory_after_the_successor() {
     let (mut scheduler, replicas) = (create_scheduler(), [1, 2, 3].map(NodeId));
-    scheduler.set_successor_ranges(vec![SlotRange::new(1, 1)]);
+    scheduler.set_roles(make_successor_roles(1));
     for slot in 0..2 {
         let table = SlotTable::new(KeyHasher::new(0));
         scheduler.retain_table(slot, replicas, table, LogPosition::default());
@@ -90,10 +97,10 @@ fn read_replica_gets_disk_reads_and_memory_after_the_successor() {
 
     let count_selected_keys = |scheduler: &mut LoadScheduler| {
         scheduler.fit_hot_keys(MemoryStatus { limit_bytes: 3000, ..MemoryStatus::default() }, 0);
-        [0, 1].map(|slot| scheduler.entries[slot].hot_keys.selection.prefix_count)
+        [0, 1].map(|slot| scheduler.entries[slot].hot_keys.selection.count_keys())
     };
     assert_eq!(count_selected_keys(&mut scheduler), [512, 1024]);
-    scheduler.set_successor_ranges(vec![SlotRange::new(0, 0)]);
+    scheduler.set_roles(make_successor_roles(0));
     assert_eq!(count_selected_keys(&mut scheduler), [1024, 512]);
 }
 
@@ -136,4 +143,143 @@ fn preload_of_all_keys_is_reduced_to_the_hot_keys_if_it_does_not_fit() {
         let trim_count = loads.iter().filter(|load| matches!(load.work, Work::Trim(..))).count();
         assert_eq!(trim_count, if expected == Goal::HotKeys { 2 } else { 0 });
     }
+}
+
+/// 1,024 keys of 1 kB and 1,024 of 40 kB.
+fn create_mixed_list() -> Arc<HotKeyList> {
+    let hash_prefixes = (0..2048).map(|index| index << (FINGERPRINT_BITS - 11)).collect();
+    let size_classes = [1000, 40_000].map(get_size_class).repeat(1024);
+    let memory_bytes = MIXED_LIST_BYTES;
+    Arc::new(HotKeyList { hash_prefixes, size_classes, memory_bytes, ..HotKeyList::default() })
+}
+
+const MIXED_LIST_BYTES: u64 = 41_000 * 1024;
+
+/// Each slot is half of a share, whose hot keys take 45% of the memory.
+const TIGHT_MEMORY: MemoryStatus = MemoryStatus {
+    limit_bytes: MIXED_LIST_BYTES * 2 * 100 / 45,
+    used_bytes: 0,
+    followed_bytes: 0,
+    selected_bytes: 0,
+    excess_bytes: 0,
+    is_eviction_futile: false,
+};
+
+/// Slots 0 and 1 are the node's own, and it is the regular successor of 2 and 3.
+fn create_loaded_scheduler(goals: &[Goal]) -> LoadScheduler {
+    let (mut scheduler, replicas) = (create_scheduler(), [1, 2, 3].map(NodeId));
+    scheduler.enable_hot_keys();
+    scheduler.set_roles(Roles {
+        preferred_ranges: vec![SlotRange::new(0, 1)],
+        regular_ranges: vec![SlotRange::new(2, 3)],
+        successor_ranges: vec![SlotRange::ALL],
+    });
+    for (slot, &goal) in (0..).zip(goals) {
+        let table = SlotTable::new(KeyHasher::new(0));
+        scheduler.retain_table(slot, replicas, table, LogPosition::default());
+        scheduler.set_goal(slot, replicas, goal);
+        let entry = scheduler.entries.get_mut(slot).unwrap();
+        scheduler.hot_keys.set_list(entry, create_mixed_list());
+        scheduler.hot_keys.set_missing_prefixes(slot, entry, Vec::new());
+        entry.listing = Some(Box::default());
+        entry.active_bytes = if goal == Goal::Owned { MIXED_LIST_BYTES } else { 0 };
+    }
+    scheduler
+}
+
+fn count_selected_keys(scheduler: &mut LoadScheduler, slots: std::ops::Range<Slot>) -> Vec<usize> {
+    scheduler.fit_hot_keys(TIGHT_MEMORY, 0);
+    slots.map(|slot| scheduler.entries[slot].hot_keys.selection.count_keys()).collect()
+}
+
+#[test]
+fn node_that_replaces_another_keeps_most_regular_keys_and_adds_the_small_keys_of_other_slots() {
+    use Goal::{Owned, Successor};
+    let goals = [Owned, Owned, Owned, Successor, Successor, Successor];
+    let mut scheduler = create_loaded_scheduler(&goals);
+    let counts = count_selected_keys(&mut scheduler, 3..6);
+    assert!(counts[0] > 2000 && (1024..1100).contains(&counts[1]), "{counts:?}");
+    let omitted_count = 3 * 2048 - counts.iter().sum::<usize>();
+    assert_eq!(scheduler.compute_status().excess_hot_key_count, omitted_count as u64);
+}
+
+#[test]
+fn table_that_is_handed_back_keeps_all_of_its_hot_keys() {
+    use Goal::{Owned, Successor};
+    let mut scheduler = create_loaded_scheduler(&[Owned, Owned, Owned, Successor]);
+    scheduler.detach_table(2);
+    let (table, replicas) = (SlotTable::new(KeyHasher::new(0)), [1, 2, 3].map(NodeId));
+    scheduler.retain_table(2, replicas, table, LogPosition::default());
+    scheduler.set_goal(2, replicas, Successor);
+    assert_eq!(count_selected_keys(&mut scheduler, 2..4), [2048; 2]);
+    assert_eq!(scheduler.entries[2].hot_keys.count_loaded_keys(), 2048);
+}
+
+#[test]
+fn returning_node_trims_its_tables_and_drops_none() {
+    use Goal::{HotKeys, Successor};
+    let mut scheduler = create_loaded_scheduler(&[HotKeys, HotKeys, Successor, Successor]);
+    assert_eq!(count_selected_keys(&mut scheduler, 0..4), [2048; 4]);
+    let limit_bytes = TIGHT_MEMORY.limit_bytes;
+    let mut memory = MemoryStatus {
+        used_bytes: limit_bytes / 100 * 101,
+        followed_bytes: limit_bytes / 100 * 101,
+        selected_bytes: 4 * MIXED_LIST_BYTES,
+        excess_bytes: limit_bytes / 100 * 11,
+        ..TIGHT_MEMORY
+    };
+    let loads = scheduler.start_loads(Time(0), memory);
+    let trims = loads.iter().filter(|load| matches!(load.work, Work::Trim(..)));
+    assert_eq!(trims.count(), 4);
+    (memory.used_bytes, memory.followed_bytes) = (limit_bytes / 100 * 96, limit_bytes / 100 * 96);
+    assert_eq!(memory.get_followed_excess(), 0);
+}
+
+#[test]
+fn scan_without_room_for_values_waits_while_a_target_loads_hot_keys() {
+    for (excess_bytes, has_preloading_target, expected) in
+        [(0, true, 1), (1, false, 1), (1, true, 0)]
+    {
+        let mut scheduler = create_loaded_scheduler(&[Goal::Owned]);
+        scheduler.has_preloading_target = has_preloading_target;
+        let destinations = vec![scheduler.entries[0].destination.clone()];
+        let scan = Load::new(Work::Scan(HashRange::ALL), destinations, Priority::OwnedScan);
+        scheduler.push_load(Time(0), scan);
+        let loads = scheduler.start_loads(Time(0), MemoryStatus { excess_bytes, ..TIGHT_MEMORY });
+        assert_eq!(loads.iter().filter(|load| load.is_paced()).count(), expected);
+    }
+}
+
+#[test]
+fn cold_claim_scans_first_if_that_supplies_its_hot_keys_sooner_and_fits() {
+    for (slot_bytes, used_bytes, expected) in
+        [(30_000_000, 0, 0), (50_000_000, 0, 2), (30_000_000, 990_000_000, 2)]
+    {
+        let mut scheduler = create_loaded_scheduler(&[Goal::Owned]);
+        set_hot_keys(&mut scheduler, 0, 1000, 1000);
+        let entry = scheduler.entries.get_mut(0).unwrap();
+        entry.listing.as_mut().unwrap().estimated_bytes = slot_bytes;
+        scheduler.loading_slots.insert(0);
+        let memory = MemoryStatus { limit_bytes: 1_000_000_000, used_bytes, ..Default::default() };
+        let loads = scheduler.start_loads(Time(0), memory);
+        let key_loads = loads.iter().filter(|load| matches!(load.work, Work::HotKeys(_)));
+        assert_eq!(key_loads.count(), expected, "{slot_bytes} bytes beside {used_bytes}");
+    }
+}
+
+#[test]
+fn return_waits_for_the_end_of_the_log_at_a_replica_in_another_zone() {
+    let mut scheduler = create_loaded_scheduler(&[Goal::Retained]);
+    let follower = scheduler.entries[0].get_follower().unwrap().clone();
+    follower.mark_log_end();
+    scheduler.set_goal(0, [1, 2, 3].map(NodeId), Goal::HotKeys);
+    let loads = scheduler.start_loads(Time(0), TIGHT_MEMORY);
+    let streams = loads.iter().filter(|load| matches!(load.work, Work::Follow(_)));
+    assert_eq!(Vec::from_iter(streams.map(|load| load.replica_offset)), [1]);
+
+    scheduler.entries.get_mut(0).unwrap().listing = Some(Box::default());
+    let is_preloaded = |is_full| scheduler.is_preloaded(0, false, is_full);
+    assert_eq!([false, true].map(is_preloaded), [false; 2]);
+    follower.mark_log_end();
+    assert_eq!([false, true].map(is_preloaded), [true; 2]);
 }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use tercet_log::SlotRange;
 
+use super::budget::Purpose;
 use super::entry::{Entry, Goal};
 use super::{LoadScheduler, LoadStatus};
 use crate::Priority;
@@ -61,7 +62,7 @@ impl HotKeyCounts {
         // A slot that has not been listed may have hot keys.
         let missing_count = entry.hot_keys.count_missing_keys();
         let is_unlisted = entry.goal == Goal::Successor && entry.listing.is_none();
-        self.selected_count += entry.hot_keys.selection.prefix_count;
+        self.selected_count += entry.hot_keys.selection.count_keys();
         self.missing_count += missing_count.max(is_unlisted.into());
         if !entry.hot_keys.is_checked {
             self.unchecked_count += missing_count.max(is_unlisted.into());
@@ -98,6 +99,9 @@ impl LoadScheduler {
         };
         let [mut successors, mut handoffs, mut owned] = [HotKeyCounts::default(); 3];
         for (_, entry) in self.iter_active_entries() {
+            if self.hot_keys.roles.find_purpose(entry) != Some(Purpose::Reads) {
+                status.excess_hot_key_count += entry.hot_keys.selection.count_omitted_keys() as u64;
+            }
             if entry.goal == Goal::Successor {
                 successors.add_entry(entry);
                 status.cold_large_key_count += entry.count_loading_keys() as u32;

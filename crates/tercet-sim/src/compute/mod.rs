@@ -246,6 +246,7 @@ impl ComputeProcess {
             listing_interval: Duration::from_millis(context.choose(&[200, 200, 5000])),
             hot_set_percent: context.choose(&[15, 60, 100]),
             followed_bytes: self.followed_bytes.clone(),
+            selected_bytes: Arc::default(),
             loading_bytes: Arc::default(),
             followed_tables: self.replica_reads.tables.clone(),
         };

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tercet_cluster::Topology;
+use tercet_log::lease_holder::{LeaseHolder, ProbeTimes};
 use tercet_log::message::{IndexCodec, IndexProbe, ReadIndex};
 use tercet_log::{LogPosition, Lsn, NodeId, REPLICA_COUNT, Slot, Time};
-use tercet_residency::{FollowedTables, IndexClient, IndexOutput, Peer, Progress, SlotRoutes};
+use tercet_residency::{FollowedTables, IndexClient, IndexHost, IndexOutput, Peer, Progress};
 
 use super::ComputeProcess;
 use crate::context::{Context, parse_address};
@@ -25,11 +26,19 @@ pub struct ReplicaRead {
 type PendingAnswer = Vec<(Slot, Option<Option<ReadIndex>>)>;
 
 #[derive(Default)]
+struct FollowerLink {
+    codec: IndexCodec,
+    probe_times: ProbeTimes,
+    /// With the ID of each one's probe, and its `lease_age_ms`.
+    answers: VecDeque<(u64, PendingAnswer, Option<u8>)>,
+}
+
+#[derive(Default)]
 pub struct ReplicaReads {
     pub tables: Arc<FollowedTables>,
     pub client: IndexClient<ReplicaRead>,
     peer_sockets: BTreeMap<Peer, Socket>,
-    follower_sockets: BTreeMap<Socket, (IndexCodec, VecDeque<(u64, PendingAnswer)>)>,
+    follower_sockets: BTreeMap<Socket, FollowerLink>,
     last_probe_id: u64,
 }
 
@@ -47,7 +56,7 @@ impl ReplicaReads {
     }
 
     pub fn finish_read(&mut self, slot: Slot, probed: ProbedSlot, is_confirmed: bool) {
-        let answers = self.follower_sockets.get_mut(&probed.socket).map(|link| &mut link.1);
+        let answers = self.follower_sockets.get_mut(&probed.socket).map(|link| &mut link.answers);
         let answer = answers.into_iter().flatten().filter(|answer| answer.0 == probed.probe_id);
         for entry in answer.flat_map(|answer| &mut answer.1).filter(|entry| entry.0 == slot) {
             entry.1 = Some(is_confirmed.then_some(probed.index));
@@ -55,14 +64,16 @@ impl ReplicaReads {
     }
 }
 
-struct Routes<'a> {
+struct Host<'a> {
+    lease_holder: &'a mut LeaseHolder,
+    checked_count: &'a mut u64,
     topology: &'a Topology,
     zone: usize,
     /// Safety must not depend on which process is asked.
     asks_assigned_owner: bool,
 }
 
-impl SlotRoutes for Routes<'_> {
+impl IndexHost for Host<'_> {
     fn find_owner(&self, slot: Slot) -> Option<NodeId> {
         let placement = self.topology.slots.get(slot)?;
         let assigned_owner = self.asks_assigned_owner.then_some(placement.assigned_owner);
@@ -73,6 +84,20 @@ impl SlotRoutes for Routes<'_> {
         let mut replicas = self.topology.slots.get(slot).expect("it has an owner").replicas;
         replicas.rotate_left(self.zone);
         replicas
+    }
+
+    fn request_clock_sample(&mut self, now: Time) -> bool {
+        let can_check_clock = self.lease_holder.can_check_clock();
+        if can_check_clock {
+            self.lease_holder.request_any_confirmation(now);
+        }
+        can_check_clock
+    }
+
+    fn is_within_lease(&mut self, start: Time, end: Time) -> bool {
+        let is_within_lease = self.lease_holder.is_within_lease(start, end);
+        *self.checked_count += u64::from(is_within_lease);
+        is_within_lease
     }
 }
 
@@ -113,14 +138,22 @@ impl ComputeProcess {
     pub(super) fn advance_replica_reads(&mut self, context: &mut Context) {
         let (topology, zone) = (self.session.topology.clone(), context.hosts[self.host].zone);
         let asks_assigned_owner = self.incarnation.0.is_multiple_of(2);
-        let routes = Routes { topology: &topology, zone, asks_assigned_owner };
         loop {
             let (now, client) = (context.read_clock(self.host), &mut self.replica_reads.client);
-            client.send_requests(now, &routes);
+            let mut host = Host {
+                lease_holder: &mut self.lease_holder,
+                checked_count: &mut context.statistics.indexes_confirmed_by_followers,
+                topology: &topology,
+                zone,
+                asks_assigned_owner,
+            };
+            client.send_requests(now, &mut host);
             let outputs = Vec::from_iter(std::iter::from_fn(|| client.poll_output()));
             if outputs.is_empty() {
                 break;
             }
+            // Sending takes time, so a renewal that follows has a later send time.
+            context.hosts[self.host].monotonic_offset += Duration::from_nanos(1);
             outputs.into_iter().for_each(|output| self.execute_index_output(context, output));
         }
     }
@@ -182,26 +215,41 @@ impl ComputeProcess {
     fn handle_probe(&mut self, context: &mut Context, socket: Socket, probe: &IndexProbe) {
         self.replica_reads.last_probe_id += 1;
         let probe_id = self.replica_reads.last_probe_id;
-        let mut answer = PendingAnswer::new();
-        for slot in probe.decode_slots().expect("a valid probe") {
+        let (mut answer, slots) =
+            (PendingAnswer::new(), probe.decode_slots().expect("a valid probe"));
+        let statuses = (slots.iter())
+            .filter_map(|slot| self.lease_holder.get_status(self.slots.get(slot)?.lease));
+        let renewal_time = statuses.map(|status| status.renewal.monotonic).min();
+        let times = &mut self.replica_reads.follower_sockets.entry(socket).or_default().probe_times;
+        times.record_probe(context.read_clock(self.host), probe.time_step_ms);
+        let lease_age_ms = (renewal_time.filter(|_| probe.can_check_clock))
+            .and_then(|time| times.find_lease_age_ms(time));
+        for slot in slots {
             let position = self.slots.get(&slot).map_or(LogPosition::default(), |owned| {
                 LogPosition { epoch: owned.claim.epoch, lsn: owned.commit_lsn }
             });
             let probed = ProbedSlot { socket, probe_id, index: ReadIndex { position, time_ms: 0 } };
+            if lease_age_ms.is_some() {
+                let index = self.find_readable_epoch(context, slot).map(|_| probed.index);
+                answer.push((slot, Some(index)));
+                continue;
+            }
             let is_waiting = self.start_read(context, slot, Some(probed));
             answer.push((slot, (!is_waiting).then_some(None)));
         }
-        let (_, answers) = self.replica_reads.follower_sockets.entry(socket).or_default();
-        answers.push_back((probe_id, answer));
+        let link = self.replica_reads.follower_sockets.entry(socket).or_default();
+        link.answers.push_back((probe_id, answer, lease_age_ms));
     }
 
     pub(super) fn send_index_answers(&mut self, context: &mut Context) {
-        for (&socket, (codec, answers)) in &mut self.replica_reads.follower_sockets {
+        for (&socket, FollowerLink { codec, answers, .. }) in
+            &mut self.replica_reads.follower_sockets
+        {
             let is_complete =
-                |answer: &mut (_, PendingAnswer)| answer.1.iter().all(|entry| entry.1.is_some());
-            while let Some((_, answer)) = answers.pop_front_if(is_complete) {
+                |answer: &mut (_, PendingAnswer, _)| answer.1.iter().all(|entry| entry.1.is_some());
+            while let Some((_, answer, lease_age_ms)) = answers.pop_front_if(is_complete) {
                 let indexes = answer.into_iter().map(|(slot, index)| (slot, index.flatten()));
-                let answer = codec.encode_answer(&Vec::from_iter(indexes), 0);
+                let answer = codec.encode_answer(&Vec::from_iter(indexes), 0, lease_age_ms);
                 context.send(socket, Packet::IndexAnswer(answer));
             }
         }

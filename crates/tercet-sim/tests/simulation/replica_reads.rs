@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tercet_log::Slot;
+use tercet_log::{Slot, SlotRange};
 use tercet_sim::{Config, Fault, HostId, Machines, Simulation};
 
 const SLOT: Slot = 0;
+/// One for each compute node, which checks its clock only while it has a lease.
+const SLOT_OF_EACH_NODE: [Slot; 3] = [SLOT, 8000, 16_000];
 const MILLISECOND: Duration = Duration::from_millis(1);
 const MAX_LATENCY: Duration = Duration::from_micros(200);
 const SECOND: Duration = Duration::from_secs(1);
@@ -17,14 +19,20 @@ const FOREVER: Duration = Duration::from_secs(100);
 /// Runs `script` with the slot's owner and each of its followers, under several message timings. The
 /// replica in the zone of compute host `n` is host `n - 3`.
 fn run_script(script: impl Fn(&mut Simulation, HostId, HostId)) {
+    run_script_with_slots(&[SLOT], script);
+}
+
+fn run_script_with_slots(slots: &[Slot], script: impl Fn(&mut Simulation, HostId, HostId)) {
     for seed in 0..16 {
-        let config = Config {
+        let mut config = Config {
             machines: Machines::OnePerNode,
             has_read_replicas: true,
             has_clock_drift: false,
             max_network_latency: MAX_LATENCY,
             ..Config::default()
         };
+        config.node_options.slot_ranges =
+            slots.iter().map(|&slot| SlotRange::new(slot, slot)).collect();
         let mut cluster = Simulation::new(config, ChaCha8Rng::seed_from_u64(seed));
         cluster.wait_for_writes();
         cluster.run_for(6 * SECOND + 7 * seed as u32 * MILLISECOND);
@@ -45,6 +53,26 @@ fn execute_read(cluster: &mut Simulation, follower: HostId, timeout: Duration) -
         assert!(cluster.run_until(timeout, |cluster| get_counts(cluster) != initial_counts));
     }
     get_counts(cluster).0 > initial_counts.0
+}
+
+/// Reads until the follower no longer waits for the owner's confirmations.
+fn read_until_follower_confirms(cluster: &mut Simulation, follower: HostId) {
+    let has_confirmed = |_| {
+        assert!(execute_read(cluster, follower, 2 * MILLISECOND));
+        cluster.run_for(MILLISECOND);
+        cluster.get_statistics().indexes_confirmed_by_followers > 0
+    };
+    assert!((0..100).any(has_confirmed));
+}
+
+#[test]
+fn follower_asks_the_owner_to_confirm_again_once_its_local_replica_is_silent() {
+    run_script_with_slots(&SLOT_OF_EACH_NODE, |cluster, _, follower| {
+        read_until_follower_confirms(cluster, follower);
+        cluster.inject_fault(follower - 3, Fault::Pause, FOREVER);
+        assert!(execute_read(cluster, follower, 4 * MILLISECOND));
+        assert!(execute_read(cluster, follower, 2 * MILLISECOND));
+    });
 }
 
 #[test]
@@ -132,15 +160,29 @@ fn follower_shows_no_adopted_record_while_the_old_owner_hides_it() {
 fn owner_whose_clocks_have_stopped_gives_no_index_after_a_takeover() {
     run_script(|cluster, owner, follower| {
         assert!(execute_read(cluster, follower, 2 * MILLISECOND));
-        cluster.inject_fault(0, Fault::OneWayPartition { receiver: follower }, FOREVER);
-        for host in 0..=3 {
-            cluster.inject_fault(host, Fault::OneWayPartition { receiver: owner }, FOREVER);
-        }
-        cluster.inject_fault(owner, Fault::Freeze, 3 * SECOND);
-        cluster.inject_fault(follower, Fault::Freeze, 3 * SECOND);
-        cluster.run_for(3 * SECOND);
-        let successor = cluster.find_owner(SLOT).unwrap();
-        assert!(cluster.can_serve_read(successor, SLOT) && cluster.can_serve_read(owner, SLOT));
+        freeze_until_takeover(cluster, owner, follower);
         assert!(!execute_read(cluster, follower, 101 * MILLISECOND));
     });
+}
+
+#[test]
+fn follower_whose_clocks_have_stopped_confirms_no_index_after_a_takeover() {
+    run_script_with_slots(&SLOT_OF_EACH_NODE, |cluster, owner, follower| {
+        read_until_follower_confirms(cluster, follower);
+        freeze_until_takeover(cluster, owner, follower);
+        // The clock check fails, and then the probe that the owner must confirm.
+        assert!(!execute_read(cluster, follower, 104 * MILLISECOND));
+    });
+}
+
+fn freeze_until_takeover(cluster: &mut Simulation, owner: HostId, follower: HostId) {
+    cluster.inject_fault(0, Fault::OneWayPartition { receiver: follower }, FOREVER);
+    for host in 0..=3 {
+        cluster.inject_fault(host, Fault::OneWayPartition { receiver: owner }, FOREVER);
+    }
+    cluster.inject_fault(owner, Fault::Freeze, 3 * SECOND);
+    cluster.inject_fault(follower, Fault::Freeze, 3 * SECOND);
+    cluster.run_for(3 * SECOND);
+    let successor = cluster.find_owner(SLOT).unwrap();
+    assert!(cluster.can_serve_read(successor, SLOT) && cluster.can_serve_read(owner, SLOT));
 }

@@ -79,7 +79,9 @@ impl<F: FileSystem> StorageNode<F> {
         };
         let emit =
             &mut |item| visit_item(item).map_or(ControlFlow::Break(()), ControlFlow::Continue);
-        self.engine.create_scanner(pacer).scan(scan, emit).ok()?;
+        let mut scanner = self.engine.create_scanner(pacer);
+        scanner.plan_slots([slot].into_iter());
+        scanner.scan(scan, emit).ok()?;
         Some(SlotDigest { lsn: snapshot_lsn?, buckets })
     }
 

@@ -46,7 +46,15 @@ impl<F: FileSystem> StorageNode<F> {
         let mut records = Vec::new();
         for &(ReadTarget { slot, min_lsn, .. }, first_lsn) in admitted {
             let max_bytes = MAX_RECENT_BYTES.min(MAX_RECENT_RESPONSE_BYTES - records.len());
-            self.engine.copy_recent_records(slot, (first_lsn, min_lsn), max_bytes, &mut records);
+            // A large uncommitted record must not hold back those that a read waits for.
+            _ = [Lsn::MAX, min_lsn].into_iter().any(|last_lsn| {
+                self.engine.copy_recent_records(
+                    slot,
+                    (first_lsn, last_lsn),
+                    max_bytes,
+                    &mut records,
+                )
+            });
         }
         ReadResponse::new(request_id, vec![ReadItem::Records(RecordBatch(records.into()))], true)
     }

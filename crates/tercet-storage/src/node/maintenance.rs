@@ -78,6 +78,11 @@ impl<F: FileSystem> StorageNode<F> {
         self.has_lagging_peer.store(true, Ordering::Relaxed);
     }
 
+    /// Whether a peer has lately been down or lagging, as of the last maintenance.
+    pub fn has_degraded_peer(&self, now: Time) -> bool {
+        now < self.maintenance.lock().retention_deadline
+    }
+
     fn reclaim_space(&self, state: &mut MaintenanceState, is_full: bool, now: Time) {
         if self.has_lagging_peer.swap(false, Ordering::Relaxed)
             || self.has_down_peer.load(Ordering::Relaxed)

@@ -81,6 +81,7 @@ impl<F: FileSystem> StorageNode<F> {
         let mut writer = ResponseWriter::new(request_id, send);
         let mut scanner = self.engine.create_scanner(pacer.clone());
         let read_slots = |targets: Vec<(ReadTarget, ReadSelection)>| {
+            scanner.plan_slots(targets.iter().map(|(target, _)| target.slot));
             if let Some(peers) = peers.filter(|_| storage_node == self.id)
                 && !matches!(operation, ReadOperation::ListLargeKeys { .. })
             {
@@ -132,6 +133,7 @@ impl<F: FileSystem> StorageNode<F> {
                 read_slots(targets.iter().map(|&target| (target, ReadSelection::ALL)).collect())
             }
             ReadOperation::ReadDigests { ref positions, ref selection } => {
+                scanner.plan_slots(positions.iter().map(|&(slot, _)| slot));
                 let parts = positions.iter().map(|&position| (position, selection.clone()));
                 self.read_digests(storage_node, parts, &mut scanner, &mut writer);
             }

@@ -310,7 +310,12 @@ impl<'a> Purpose<'a> {
     pub fn from_operation(operation: &'a ReadOperation) -> Self {
         let has_no_owner = |target: &ReadTarget| target.owner_epoch.is_none();
         match operation {
-            ReadOperation::Scan { targets, .. } if targets.iter().any(has_no_owner) => Self::Copy,
+            // The target of a handoff is no owner either, but compute nodes limit the size of keys.
+            ReadOperation::Scan { targets, max_key_bytes: None, .. }
+                if targets.iter().any(has_no_owner) =>
+            {
+                Self::Copy
+            }
             ReadOperation::ReadSnapshots { .. } => Self::Snapshot,
             _ => Self::Load(operation),
         }
@@ -326,6 +331,7 @@ impl<F: FileSystem> StorageNode<F> {
         let mut discard = |_| ControlFlow::Continue(());
         let (scanner, writer) =
             (&mut self.engine.create_scanner(pacer), &mut ResponseWriter::new(0, &mut discard));
+        scanner.plan_slots(slots.iter().copied());
         self.scan_verified(Purpose::Confirmation, &targets, scanner, peers, writer);
     }
 

@@ -15,12 +15,14 @@ pub const WINDOW: Duration = Duration::from_millis(100);
 /// The used rate is measured over this many windows, and the current one.
 const MEASURED_WINDOW_COUNT: u32 = 3;
 /// After this many idle windows, nothing changes any more.
-const MAX_IDLE_WINDOW_COUNT: u32 = 100;
+const MAX_IDLE_WINDOW_COUNT: u32 = 1000;
 const MIN_SHARE_OF_INITIAL_RATE: f64 = 0.2;
 const GROWTH_NEAR_LIMIT: f64 = 1.01;
-/// A rate that is not used proves nothing, since a volume can run out of burst credits. In each
-/// window it falls by this factor, down to `MAX_HEADROOM` times the used rate.
+/// A rate that is not used proves nothing. In each window it falls by this factor, down to the tested
+/// rate, or to `MAX_HEADROOM` times the used one.
 const DECAY: f64 = 0.9;
+/// The tested rate outlasts a load's pauses, and halves in 7 s: a volume can run out of burst credits.
+const TESTED_RATE_DECAY: f64 = 0.99;
 const MAX_HEADROOM: f64 = 1.2;
 /// The multiples of a limit between which a rate is near it. A stall lowers the rate to the first.
 const NEAR_LIMIT: std::ops::Range<f64> = 0.8..1.25;
@@ -55,6 +57,8 @@ pub(super) struct AllowedRate {
     initial_rate: f64,
     /// The rate stays at least this high, unless a limit is known or the disk has stalled lately.
     pub required_rate: f64,
+    /// The highest recent rate that the disk has served since its last stall.
+    tested_rate: f64,
     clock: RateClock,
     total: f64,
     /// The start of earlier windows and of the current one, with the total by then.
@@ -119,6 +123,12 @@ impl AllowedRate {
         (self.total - total) / now.duration_since(start_time).max(WINDOW).as_secs_f64()
     }
 
+    /// The used rate, or 0 if the disk has stalled while it was measured.
+    fn measure_tested_rate(&self, now: Time) -> f64 {
+        let has_stalled = self.peak.is_some_and(|(time, _)| time >= self.windows[0].0);
+        if has_stalled { 0.0 } else { self.measure_used_rate(now) }
+    }
+
     /// `has_demand` says that more reads were ready than were allowed. Otherwise the used rate says
     /// nothing about the disk.
     pub fn handle_stall(&mut self, latency: Duration, has_demand: bool, now: Time) {
@@ -157,6 +167,7 @@ impl AllowedRate {
         }
         self.peak = Some((now, used_rate));
         self.rate = self.get_safe_rate();
+        self.tested_rate = self.rate;
         tracing::debug!(used_rate, is_limit, ?latency, "a read has stalled");
     }
 
@@ -171,6 +182,8 @@ impl AllowedRate {
         let count = now.duration_since(last_start).div_duration_f64(WINDOW) as u32;
         for index in count.saturating_sub(MAX_IDLE_WINDOW_COUNT)..count {
             let end_time = last_start + WINDOW * (index + 1);
+            self.tested_rate =
+                (self.tested_rate * TESTED_RATE_DECAY).max(self.measure_tested_rate(end_time));
             self.rate = self.compute_next_rate(growth, end_time);
             let max_rate = self.peak.map_or(0.0, |(_, rate)| rate * DISPROVED_LIMIT_RATIO);
             if self.measure_used_rate(end_time) > max_rate {
@@ -197,10 +210,9 @@ impl AllowedRate {
         };
         let rate = match self.exhaustion_time.is_some_and(|time| now <= time + WINDOW) {
             true => grown_rate,
-            false => (used_rate * MAX_HEADROOM).clamp(rate * DECAY, rate),
+            false => (used_rate * MAX_HEADROOM).max(self.tested_rate).clamp(rate * DECAY, rate),
         };
-        // Reads that neither waited nor stalled have tested their rate.
-        let is_tested = self.peak.is_none_or(|(time, _)| time < self.windows[0].0);
-        rate.max(min_rate).max(if is_tested { used_rate } else { 0.0 })
+        // Fetches do not wait, and so can test a higher rate.
+        rate.max(min_rate).max(self.measure_tested_rate(now))
     }
 }

@@ -24,10 +24,17 @@ const MEASUREMENT_PERIOD: Duration = Duration::from_millis(100);
 /// Measurements expire after this long without a backlog.
 const MEASUREMENT_LIFETIME: Duration = Duration::from_millis(250);
 
+struct WaitingRead<T> {
+    read: T,
+    byte_count: usize,
+    /// The reads of the same fetch that were queued just before this one.
+    sibling_count: usize,
+}
+
 /// Reads of type `T` that wait for the disk.
 pub struct FetchQueue<T> {
-    /// With their sizes. Those of the class `Demand` are in the first queue, and start first.
-    waiting: [VecDeque<(T, usize)>; 2],
+    /// Those of the class `Demand` are in the first queue, and start first.
+    waiting: [VecDeque<WaitingRead<T>>; 2],
     is_shedding: bool,
     in_flight_count: usize,
     max_in_flight_count: usize,
@@ -61,8 +68,13 @@ impl<T> Default for FetchQueue<T> {
 }
 
 impl<T> FetchQueue<T> {
-    pub fn push_read(&mut self, read: T, class: ReadClass, byte_count: usize) {
-        self.waiting[usize::from(class != ReadClass::Demand)].push_back((read, byte_count));
+    /// Adds the reads that a fetch can start now, with their sizes. They are refused together or not at
+    /// all, since a fetch with more reads than the bound would otherwise never finish.
+    pub fn push_reads(&mut self, class: ReadClass, reads: impl IntoIterator<Item = (T, usize)>) {
+        let queue = &mut self.waiting[usize::from(class != ReadClass::Demand)];
+        for (sibling_count, (read, byte_count)) in reads.into_iter().enumerate() {
+            queue.push_back(WaitingRead { read, byte_count, sibling_count });
+        }
     }
 
     /// Returns the next read to start. Call it until it returns `None`, after every change and
@@ -74,10 +86,10 @@ impl<T> FetchQueue<T> {
         if self.in_flight_count < self.max_in_flight_count
             && let Some(queue) = queue
         {
-            self.retry_delay = scheduler.poll_fetch_read(queue[0].1, now);
+            self.retry_delay = scheduler.poll_fetch_read(queue[0].byte_count, now);
             if self.retry_delay.is_none() {
                 self.in_flight_count += 1;
-                return queue.pop_front().map(|(read, _)| read);
+                return queue.pop_front().map(|next| next.read);
             }
         }
         let elapsed = now.duration_since(self.backlog_time);
@@ -113,9 +125,14 @@ impl<T> FetchQueue<T> {
         };
         let [first, second] = &mut self.waiting;
         let (first_count, total_count) = (first.len(), first.len() + second.len());
-        (second.pop_back_if(|_| total_count as f64 > max_total_count))
-            .or_else(|| first.pop_back_if(|_| first_count as f64 > max_count))
-            .map(|(read, _)| read)
+        let exceeds_bound = |count: usize, bound: f64| {
+            move |last: &mut WaitingRead<T>| {
+                count.saturating_sub(last.sibling_count) as f64 > bound.max(1.0)
+            }
+        };
+        (second.pop_back_if(exceeds_bound(total_count, max_total_count)))
+            .or_else(|| first.pop_back_if(exceeds_bound(first_count, max_count)))
+            .map(|last| last.read)
     }
 
     /// Releases the turn of a read from `poll_read` that was not started.
@@ -137,5 +154,19 @@ impl<T> FetchQueue<T> {
             self.measured_rates = [self.measured_rates[1], rate];
             (self.period_duration, self.period_read_count) = (Duration::ZERO, 0);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn first_fetch_is_not_refused_although_its_reads_exceed_the_bound() {
+        let mut queue = FetchQueue { measured_rates: [20.0; 2], ..FetchQueue::default() };
+        for fetch_id in 0..2 {
+            queue.push_reads(ReadClass::Demand, [(fetch_id, 4096); 3]);
+        }
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.poll_refusal())), [1; 3]);
     }
 }

@@ -14,6 +14,7 @@ mod fetch_queue;
 mod operation_limit;
 mod read_limit;
 mod spare_rate;
+mod wakeup_delay;
 
 use std::time::Duration;
 
@@ -38,13 +39,15 @@ const MIN_BULK_BYTES: usize = 32 << 10;
 /// Rates that keep up with the appends, as multiples of their rate.
 const COMPACTION_RATE_FACTOR: f64 = 5.0;
 const COPY_RATE_FACTOR: f64 = 3.0;
+/// The share of the cores that copies may use while there are WAL writes or fetches.
+const COPY_CPU_SHARE: f64 = 0.4;
 /// Above this append rate, flushes and compaction are spread out, so that few WAL writes meet them.
 const MAX_IDLE_APPEND_RATE: f64 = 0.1 * MEGABYTE;
 const BUSY_RATE_DIVISOR: f64 = 8.0;
 const RECOVERY_FLOOR: f64 = 32.0 * MEGABYTE;
 /// While fetches are refused, only loading ends the overload: one transfer has the keys of about a
 /// thousand fetches. The floor is higher for this long after each refusal.
-const OVERLOAD_RECOVERY_FLOOR: f64 = 64.0 * MEGABYTE;
+const OVERLOAD_RECOVERY_FLOOR: f64 = 128.0 * MEGABYTE;
 const OVERLOAD_DURATION: Duration = Duration::from_secs(1);
 /// Longer than the pause between two requests of one load.
 const RECOVERY_DURATION: Duration = Duration::from_millis(300);
@@ -69,6 +72,8 @@ pub enum Flow {
     Scan(ReadClass),
     /// Log records for another node, and snapshots that a commit waits for.
     Read(ReadClass),
+    /// Log records for a peer that no commit waits for.
+    PeerLog,
     /// Any other snapshot for a peer, or the digests that confirm one.
     Snapshot,
     /// What this node copies from its peers.
@@ -77,14 +82,20 @@ pub enum Flow {
     Compaction,
     /// Compaction while the garbage exceeds its budget.
     LaggingCompaction,
+    /// Compaction that frees a full disk.
+    Reclamation,
     Scrub,
     /// The comparison that ends the second read of each fetch, after a restart.
     Confirmation,
 }
 
 impl Flow {
-    pub const COUNT: usize = 18;
-    const PRIORITY_COUNT: usize = 9;
+    pub const COUNT: usize = 20;
+    const PRIORITY_COUNT: usize = 11;
+    /// A copy has one of these priorities for half of the disk, since the other loads can last for
+    /// hours. The first applies while slots have only two replicas.
+    const REPAIR_SHARE_PRIORITY: usize = 3;
+    const MOVE_SHARE_PRIORITY: usize = 6;
 
     /// The result is less than [`Self::COUNT`].
     pub fn get_index(self) -> usize {
@@ -98,15 +109,30 @@ impl Flow {
             Self::Scrub => 15,
             Self::Confirmation => 16,
             Self::Snapshot => 17,
+            Self::PeerLog => 18,
+            Self::Reclamation => 19,
         }
     }
 
     fn get_class(self) -> ReadClass {
         match self {
             Self::Keys(class) | Self::Scan(class) | Self::Read(class) => class,
-            Self::Snapshot | Self::CatchUp | Self::LaggingCompaction => ReadClass::Planned,
+            Self::PeerLog
+            | Self::Snapshot
+            | Self::CatchUp
+            | Self::LaggingCompaction
+            | Self::Reclamation => ReadClass::Planned,
             Self::Compaction | Self::Scrub | Self::Confirmation => ReadClass::Maintenance,
         }
+    }
+
+    /// Whether it brings a replica up to date.
+    fn is_copy(self) -> bool {
+        self == Self::PeerLog || self.is_bulk_copy()
+    }
+
+    pub fn is_bulk_copy(self) -> bool {
+        matches!(self, Self::Snapshot | Self::CatchUp)
     }
 
     /// Lower values come first. 0 is for fetches.
@@ -114,23 +140,24 @@ impl Flow {
         match (self, self.get_class()) {
             (_, ReadClass::Demand) => 1,
             (Self::Keys(_) | Self::Read(_), ReadClass::Recovery) => 2,
-            (Self::Keys(_), ReadClass::Planned) => 3,
+            (Self::Keys(_), ReadClass::Planned) => 4,
             // While a load grows, successors always have new hot keys, and the owners need relief.
-            (Self::Scan(_), ReadClass::Planned) => 4,
-            (Self::Keys(_), ReadClass::Maintenance) => 5,
-            (_, ReadClass::Recovery) => 6,
-            (_, ReadClass::Planned) => 7,
-            (_, ReadClass::Maintenance) => 8,
+            (Self::Scan(_), ReadClass::Planned) => 5,
+            (Self::Keys(_), ReadClass::Maintenance) => 7,
+            (_, ReadClass::Recovery) => 8,
+            (_, ReadClass::Planned) => 9,
+            (_, ReadClass::Maintenance) => 10,
         }
     }
 }
 
-/// The operator's limits, in bytes per second.
+/// The operator's limits, in bytes per second, and the cores that the process may use.
 #[derive(Clone, Copy, Debug)]
 pub struct RateLimits {
     pub background: f64,
     pub catch_up: f64,
     pub scrub: f64,
+    pub core_count: f64,
 }
 
 /// The time until which a rate is used up.
@@ -161,6 +188,8 @@ pub struct DiskScheduler {
     operation_limit: OperationLimit,
     operation_clock: RateClock,
     read_limit: ReadLimit,
+    /// The time until which the copies' share of the cores is used up.
+    copy_cpu_time: Time,
     overload_end_time: Time,
     /// Until when the keys of a claimed slot count as being loaded.
     recovery_end_time: Time,
@@ -180,6 +209,7 @@ impl DiskScheduler {
             operation_limit: OperationLimit::new(),
             operation_clock: RateClock::default(),
             read_limit: ReadLimit::new(now),
+            copy_cpu_time: Time(0),
             overload_end_time: Time(0),
             recovery_end_time: Time(0),
             flow_clocks: Default::default(),
@@ -190,6 +220,27 @@ impl DiskScheduler {
     pub fn set_append_rate(&mut self, bytes_per_second: f64) {
         self.append_rate = bytes_per_second;
         self.read_limit.set_required_byte_rate(bytes_per_second * COMPACTION_RATE_FACTOR);
+    }
+
+    /// States whether a peer is down or lags, so that copies restore a third replica.
+    pub fn set_degraded(&mut self, is_degraded: bool) {
+        self.read_limit.copy_priority =
+            if is_degraded { Flow::REPAIR_SHARE_PRIORITY } else { Flow::MOVE_SHARE_PRIORITY };
+    }
+
+    /// Admits the next step of a copy, whose last one took `cpu_time`, or else returns the time after
+    /// which to call again. The steps of many threads would otherwise occupy all cores at once.
+    pub fn poll_copy_step(&mut self, cpu_time: Duration, now: Time) -> Option<Duration> {
+        if self.spare_rate.poll_rate(now).is_infinite() {
+            return None;
+        }
+        let wait = self.copy_cpu_time.duration_since(now);
+        if !wait.is_zero() {
+            return Some(wait);
+        }
+        let duration = cpu_time.div_f64(self.limits.core_count * COPY_CPU_SHARE).min(MAX_DEBT);
+        self.copy_cpu_time = now + duration;
+        None
     }
 
     pub fn record_latency(&mut self, kind: Foreground, latency: Duration, now: Time) {
@@ -209,6 +260,11 @@ impl DiskScheduler {
     /// Call it at the end of each read, of a fetch or of any flow.
     pub fn record_read(&mut self, byte_count: usize, latency: Duration, now: Time) {
         self.read_limit.record_read(byte_count, latency, now);
+    }
+
+    /// Call it after each wait that a poll has returned, with the time by which it was exceeded.
+    pub fn record_wakeup_delay(&mut self, delay: Duration, now: Time) {
+        self.read_limit.wakeup_delays.record_delay(delay, now);
     }
 
     pub fn record_refusal(&mut self, now: Time) {
@@ -256,12 +312,18 @@ impl DiskScheduler {
             self.recovery_end_time = now + RECOVERY_DURATION;
         }
         let floor = match flow {
-            Flow::LaggingCompaction => f64::INFINITY,
-            Flow::Read(_) | Flow::Snapshot => self.append_rate * COPY_RATE_FACTOR,
+            Flow::LaggingCompaction | Flow::Reclamation => f64::INFINITY,
+            Flow::Read(_) | Flow::PeerLog | Flow::Snapshot => self.append_rate * COPY_RATE_FACTOR,
             Flow::Compaction => self.append_rate * COMPACTION_RATE_FACTOR,
             _ => 0.0,
         };
         self.read_limit.poll_read(flow, byte_count, floor, self.is_overloaded(now), now)
+    }
+
+    /// The spare rate, and the rates of reads and of their bytes that the disk is allowed.
+    pub fn poll_allowed_rates(&mut self, now: Time) -> [f64; 3] {
+        let [read_rate, byte_rate] = self.read_limit.poll_rates(now);
+        [self.spare_rate.get_busy_rate(), read_rate, byte_rate]
     }
 
     /// The floor and the limit of `flow`, in bytes per second.
@@ -279,11 +341,15 @@ impl DiskScheduler {
                 // A continuous backup must read the log as fast as it grows.
                 ReadClass::Maintenance => (copy_rate / 2.0, f64::INFINITY),
             },
+            Flow::PeerLog => (copy_rate, f64::INFINITY),
             Flow::CatchUp => (copy_rate, self.limits.catch_up),
             // A source sends about half of what it reads, and compares the rest for the other source.
             Flow::Snapshot => (copy_rate, 2.0 * self.limits.catch_up),
             Flow::Compaction => (compaction_rate, background_rate),
             Flow::LaggingCompaction => (f64::INFINITY, 2.0 * background_rate),
+            Flow::Reclamation => {
+                (2.0 * background_rate, 2.0 * background_rate.max(self.limits.background))
+            }
             Flow::Scrub => (MEGABYTE, self.limits.scrub),
             Flow::Confirmation => (MEGABYTE, self.limits.catch_up),
         };
@@ -294,7 +360,8 @@ impl DiskScheduler {
     pub fn poll_transfer(&mut self, flow: Flow, byte_count: usize, now: Time) -> Option<Duration> {
         let (index, priority) = (flow.get_index(), flow.get_priority());
         let (mut floor, limit) = self.get_rates(flow);
-        if flow.get_class() == ReadClass::Recovery && self.is_overloaded(now) {
+        let is_overloaded = self.is_overloaded(now);
+        if flow.get_class() == ReadClass::Recovery && is_overloaded {
             floor = floor.max(OVERLOAD_RECOVERY_FLOOR);
         }
         let spare_rate = self.spare_rate.poll_rate(now);
@@ -304,6 +371,14 @@ impl DiskScheduler {
         if byte_count >= MIN_BULK_BYTES && limit.is_infinite() {
             self.active_deadlines[priority] = now + 2 * MAX_WAIT;
         }
+        // A copy and the first other flow then take turns at the spare rate.
+        let has_share = flow.is_copy() && !is_overloaded;
+        let priority = match flow {
+            // A receiver does not know why it copies, and its sources set the pace.
+            Flow::CatchUp if has_share => Flow::REPAIR_SHARE_PRIORITY,
+            _ if has_share => self.read_limit.copy_priority,
+            _ => priority,
+        };
         let higher_deadlines = self.active_deadlines[..priority].iter();
         let spare_wait = (higher_deadlines.map(|deadline| deadline.duration_since(now)))
             .fold(self.spare_clock.get_wait(now), Duration::max)
@@ -322,8 +397,7 @@ impl DiskScheduler {
         let operation_count = byte_count.div_ceil(MAX_OPERATION_BYTES);
         self.operation_limit.record_operations(operation_count);
         self.charge_operations(operation_count, now);
-        let is_copy = matches!(flow, Flow::Snapshot | Flow::CatchUp);
-        self.spare_rate.record_transfer(byte_count, !floor_wait.is_zero(), is_copy);
+        self.spare_rate.record_transfer(byte_count, !floor_wait.is_zero(), flow.is_bulk_copy());
         None
     }
 }

@@ -13,6 +13,8 @@ const REFILL_PERIOD: Duration = Duration::from_millis(100);
 const KEY_BYTES: usize = 8 << 10;
 const SCAN_BYTES: usize = 128 << 10;
 const THREADS_PER_FLOW: usize = 6;
+const CORE_COUNT: usize = 2;
+const MEAN_CORE_PAUSE: Duration = Duration::from_millis(8);
 /// Reads and bytes per second.
 const CLOUD_VOLUME: [f64; 2] = [3000.0, 125e6];
 const SMALL_VOLUME: [f64; 2] = [150.0, 6.25e6];
@@ -45,6 +47,22 @@ impl Throttle {
     }
 }
 
+/// A core that other threads or a hypervisor take away for exponentially distributed times.
+#[derive(Clone, Copy, Default)]
+struct Core {
+    resume_time: Time,
+}
+
+impl Core {
+    fn poll_availability(&mut self, share: f64, random: &mut ChaCha8Rng, now: Time) -> bool {
+        let probability = TICK.div_duration_f64(MEAN_CORE_PAUSE) * share / (1.0 - share);
+        if share > 0.0 && now >= self.resume_time && random.random_bool(probability) {
+            self.resume_time = now + MEAN_CORE_PAUSE.mul_f64(-random.random::<f64>().ln());
+        }
+        now >= self.resume_time
+    }
+}
+
 struct Scenario<'a> {
     limits: [f64; 2],
     fetch_rate: f64,
@@ -53,8 +71,13 @@ struct Scenario<'a> {
     /// Each with the size of its reads.
     flows: &'a [(Flow, usize)],
     append_rate: f64,
+    is_degraded: bool,
     /// The disk also stalls for 20 ms at random intervals with this mean.
     noise_interval: Duration,
+    /// The share of the time for which each core runs none of the node's threads.
+    steal_share: f64,
+    /// The flows have work in one second out of this many.
+    period_seconds: u64,
     seconds: u64,
 }
 
@@ -64,7 +87,10 @@ const QUIET_SCENARIO: Scenario = Scenario {
     cold_fetch_rate: 0.0,
     flows: &[],
     append_rate: 0.0,
+    is_degraded: false,
     noise_interval: Duration::MAX,
+    steal_share: 0.0,
+    period_seconds: 1,
     seconds: 60,
 };
 
@@ -86,6 +112,7 @@ fn run_scenario(scenario: &Scenario, seed: u64) -> Results {
     let fetch_rate = scenario.fetch_rate + cold_fetch_rate;
     let (mut scheduler, mut random) = (create_scheduler(), ChaCha8Rng::seed_from_u64(seed));
     scheduler.set_append_rate(scenario.append_rate);
+    scheduler.set_degraded(scenario.is_degraded);
     let mut disk = Throttle { limits, ..Throttle::default() };
     let (mut queue, mut in_flight) = (FetchQueue::default(), VecDeque::new());
     let mut results = Results { shares: vec![0.0; flows.len()], ..Results::default() };
@@ -93,6 +120,7 @@ fn run_scenario(scenario: &Scenario, seed: u64) -> Results {
     // The time at which each thread wakes up, and the start of its read.
     let mut threads = vec![(Time(0), None); flows.len() * THREADS_PER_FLOW];
     let (mut fetch_time, mut latencies, mut cold_latencies) = (Time(0), Vec::new(), Vec::new());
+    let mut cores = [Core::default(); CORE_COUNT];
     for now in (0..seconds * 1_000_000_000).step_by(TICK.as_nanos() as usize).map(Time) {
         if random.random_bool(TICK.div_duration_f64(scenario.noise_interval)) {
             disk.free_time = disk.free_time.max(now) + Duration::from_millis(20);
@@ -100,34 +128,46 @@ fn run_scenario(scenario: &Scenario, seed: u64) -> Results {
         while fetch_rate > 0.0 && fetch_time <= now {
             let is_cold = cold_fetch_rate > 0.0 && random.random_bool(cold_fetch_rate / fetch_rate);
             let class = if is_cold { ReadClass::Recovery } else { ReadClass::Demand };
-            queue.push_read((now, is_cold), class, KEY_BYTES);
+            queue.push_reads(class, [((now, is_cold), KEY_BYTES)]);
             fetch_time =
                 fetch_time + Duration::from_secs_f64(-random.random::<f64>().ln() / fetch_rate);
         }
-        while let Some(((arrival, is_cold), start, _)) =
-            in_flight.pop_front_if(|(_, _, end)| *end <= now)
-        {
-            queue.handle_completion(now.duration_since(start));
-            scheduler.record_read(KEY_BYTES, now.duration_since(start), now);
-            let latencies = if is_cold { &mut cold_latencies } else { &mut latencies };
-            latencies.push(now.duration_since(arrival));
-            results.fetch_share += get_share(KEY_BYTES);
+        let is_running = (cores.each_mut())
+            .map(|core| core.poll_availability(scenario.steal_share, &mut random, now));
+        if is_running[0] {
+            while let Some(((arrival, is_cold), start, _)) =
+                in_flight.pop_front_if(|(_, _, end)| *end <= now)
+            {
+                queue.handle_completion(now.duration_since(start));
+                scheduler.record_read(KEY_BYTES, now.duration_since(start), now);
+                let latencies = if is_cold { &mut cold_latencies } else { &mut latencies };
+                latencies.push(now.duration_since(arrival));
+                results.fetch_share += get_share(KEY_BYTES);
+            }
+            while let Some(arrival) = queue.poll_read(&mut scheduler, now) {
+                in_flight.push_back((arrival, now, disk.submit_read(KEY_BYTES, now)));
+            }
+            while let Some((_, is_cold)) = queue.poll_refusal() {
+                scheduler.record_refusal(now);
+                results.refusal_count += u32::from(!is_cold);
+            }
         }
-        while let Some(arrival) = queue.poll_read(&mut scheduler, now) {
-            in_flight.push_back((arrival, now, disk.submit_read(KEY_BYTES, now)));
-        }
-        while let Some((_, is_cold)) = queue.poll_refusal() {
-            scheduler.record_refusal(now);
-            results.refusal_count += u32::from(!is_cold);
-        }
+        let has_work = (now.0 / 1_000_000_000).is_multiple_of(scenario.period_seconds);
         for (index, (wake_time, start_time)) in threads.iter_mut().enumerate() {
             let (flow, byte_count) = flows[index / THREADS_PER_FLOW];
-            if now < *wake_time {
+            if now < *wake_time || !is_running[index % CORE_COUNT] {
                 continue;
             }
             if let Some(start_time) = start_time.take() {
                 scheduler.record_read(byte_count, now.duration_since(start_time), now);
                 results.shares[index / THREADS_PER_FLOW] += get_share(byte_count);
+            } else if index % THREADS_PER_FLOW == (now.0 / 1_000_000) as usize % THREADS_PER_FLOW {
+                // Only the thread whose turn it is sleeps.
+                scheduler.record_wakeup_delay(now.duration_since(*wake_time), now);
+            }
+            if !has_work {
+                *wake_time = Time(now.0.next_multiple_of(1_000_000_000));
+                continue;
             }
             match scheduler.poll_read(flow, byte_count, now) {
                 Some(wait) => *wake_time = now + wait,
@@ -215,7 +255,7 @@ fn floors_above_the_limit_do_not_starve_fetches() {
 #[test]
 fn cold_fetches_beyond_the_limit_wait_briefly_and_spare_the_other_slots() {
     let (keys, scan) = (Flow::Keys(ReadClass::Recovery), Flow::Scan(ReadClass::Recovery));
-    for (flow, min_shares) in [((keys, KEY_BYTES), [0.9, 0.0]), ((scan, SCAN_BYTES), [0.75, 0.4])] {
+    for (flow, min_shares) in [((keys, KEY_BYTES), [0.9, 0.0]), ((scan, SCAN_BYTES), [0.7, 0.8])] {
         let scenario = Scenario {
             fetch_rate: 200.0,
             cold_fetch_rate: 6000.0,
@@ -226,6 +266,22 @@ fn cold_fetches_beyond_the_limit_wait_briefly_and_spare_the_other_slots() {
         assert!(results.late_percent < 0.5 && results.refusal_count == 0);
         assert!(results.mean_cold_latency < Duration::from_millis(6));
         assert!(results.fetch_share > min_shares[0] && results.shares[0] > min_shares[1]);
+    }
+}
+
+#[test]
+fn scans_that_relieve_an_overload_stay_below_a_low_limit_on_bytes() {
+    for limits in [[3000.0, 100e6], [6000.0, 125e6]] {
+        let scenario = Scenario {
+            limits,
+            fetch_rate: 200.0,
+            cold_fetch_rate: 2.0 * limits[0],
+            flows: &[(Flow::Scan(ReadClass::Recovery), SCAN_BYTES)],
+            ..QUIET_SCENARIO
+        };
+        let results = run_scenario(&scenario, 0);
+        assert!(results.late_percent < 0.5 && results.refusal_count == 0);
+        assert!(results.shares[0] > 0.75);
     }
 }
 
@@ -249,6 +305,50 @@ fn stalls_with_another_cause_leave_a_fast_disk_usable() {
             assert!(results.shares[0] * FAST_DISK[1] > min_rate);
             // A disk that is stalled for a fifth of the time has backlogs by itself.
             assert!(results.refusal_count == 0 || interval_ms == 100);
+        }
+    }
+}
+
+#[test]
+fn late_threads_are_not_taken_for_a_limit_and_hide_none() {
+    for flow in [(Flow::Keys(ReadClass::Maintenance), KEY_BYTES), (Flow::Snapshot, SCAN_BYTES)] {
+        let scenario =
+            Scenario { fetch_rate: 250.0, flows: &[flow], steal_share: 0.4, ..QUIET_SCENARIO };
+        for seed in 0..4 {
+            let results = run_scenario(&scenario, seed);
+            // Steal alone makes up to 0.3% of the fetches late.
+            assert!(results.shares[0] > 0.75 && results.late_percent < 1.0);
+        }
+    }
+}
+
+#[test]
+fn load_that_pauses_resumes_near_its_earlier_rate() {
+    let flows = &[(Flow::Keys(ReadClass::Maintenance), KEY_BYTES)];
+    let scenario = Scenario { fetch_rate: 250.0, flows, period_seconds: 2, ..QUIET_SCENARIO };
+    let results = run_scenario(&scenario, 0);
+    assert!(results.shares[0] > 0.35 && results.late_percent == 0.0);
+}
+
+#[test]
+fn copies_get_half_of_the_disk_unless_clients_wait_for_the_other_reads() {
+    let (keys, scan) =
+        (|class| (Flow::Keys(class), KEY_BYTES), |class| (Flow::Scan(class), SCAN_BYTES));
+    for (flow, copy, is_degraded, is_shared) in [
+        (keys(ReadClass::Recovery), Flow::Snapshot, true, false),
+        (keys(ReadClass::Planned), Flow::Snapshot, true, true),
+        (scan(ReadClass::Planned), Flow::PeerLog, true, true),
+        (scan(ReadClass::Planned), Flow::Snapshot, false, false),
+        (keys(ReadClass::Maintenance), Flow::Snapshot, false, true),
+        (scan(ReadClass::Recovery), Flow::PeerLog, false, true),
+    ] {
+        let flows = &[flow, (copy, SCAN_BYTES)];
+        let results =
+            run_scenario(&Scenario { fetch_rate: 250.0, flows, is_degraded, ..QUIET_SCENARIO }, 0);
+        assert!(results.late_percent < 0.5 && results.refusal_count == 0);
+        match is_shared {
+            true => assert!(results.shares.iter().all(|&share| share > 0.4)),
+            false => assert!(results.shares[0] > 0.8),
         }
     }
 }

@@ -109,6 +109,11 @@ impl SpareRate {
         self.window_spare_bytes += if is_spare { byte_count } else { 0 };
     }
 
+    /// The rate that applies while there is foreground work.
+    pub fn get_busy_rate(&self) -> f64 {
+        self.rate
+    }
+
     /// Returns bytes per second.
     pub fn poll_rate(&mut self, now: Time) -> f64 {
         if now >= self.window_start + WINDOW {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tercet_testkit::expect_known_failure;
 
 use super::*;
 
@@ -63,7 +64,10 @@ impl DiskModel {
 }
 
 pub(super) fn create_scheduler() -> DiskScheduler {
-    DiskScheduler::new(RateLimits { background: 200e6, catch_up: 50e6, scrub: 20e6 }, Time(0))
+    DiskScheduler::new(
+        RateLimits { background: 200e6, catch_up: 50e6, scrub: 20e6, core_count: 2.0 },
+        Time(0),
+    )
 }
 
 fn iterate_ticks(seconds: u64) -> impl Iterator<Item = Time> {
@@ -77,11 +81,21 @@ fn run_flows(disk: DiskModel, has_writes: bool, flows: &[Flow]) -> (Vec<f64>, f6
 }
 
 fn run_scheduler(
+    scheduler: DiskScheduler,
+    disk: DiskModel,
+    has_writes: bool,
+    flows: &[Flow],
+) -> (Vec<f64>, f64) {
+    let (rates, latencies) = record_write_latencies(scheduler, disk, has_writes, flows);
+    (rates, latencies.iter().sum::<f64>() / latencies.len() as f64)
+}
+
+fn record_write_latencies(
     mut scheduler: DiskScheduler,
     mut disk: DiskModel,
     has_writes: bool,
     flows: &[Flow],
-) -> (Vec<f64>, f64) {
+) -> (Vec<f64>, Vec<f64>) {
     let mut threads = vec![(Time(1_000_000_000), 0.0); flows.len()];
     let (mut write_time, mut latencies) = (Time(0), Vec::new());
     let mut random = ChaCha8Rng::seed_from_u64(1);
@@ -104,8 +118,7 @@ fn run_scheduler(
             }
         }
     }
-    let mean_latency = latencies.iter().sum::<f64>() / latencies.len() as f64;
-    (threads.into_iter().map(|(_, rate)| rate).collect(), mean_latency)
+    (threads.into_iter().map(|(_, rate)| rate).collect(), latencies)
 }
 
 #[test]
@@ -192,7 +205,7 @@ fn run_fetches(mut disk: DiskModel, rate: f64, stall: Duration) -> FetchResults 
         }
         while offered_count < rate * now.0 as f64 / 1e9 {
             offered_count += 1.0;
-            queue.push_read(now, ReadClass::Demand, 4096);
+            queue.push_reads(ReadClass::Demand, [(now, 4096)]);
         }
         while let Some((arrival, start, _)) = in_flight.pop_front_if(|(_, _, end)| *end <= now) {
             queue.handle_completion(now.duration_since(start));
@@ -278,7 +291,7 @@ fn run_mixed_load(
         }
         while offered_count < fetch_rate * now.0 as f64 / 1e9 {
             offered_count += 1.0;
-            queue.push_read((), ReadClass::Demand, 4096);
+            queue.push_reads(ReadClass::Demand, [((), 4096)]);
         }
         while let Some((start, _)) = in_flight.pop_front_if(|(_, end)| *end <= now) {
             queue.handle_completion(now.duration_since(start));
@@ -336,7 +349,7 @@ fn fetches_beyond_a_token_bucket_are_refused_and_do_not_stall_commits() {
         let summary = results.summarize_rates();
         println!("{period_ms} ms: {summary}");
         assert!(results.compute_stalled_share(15.0) < 0.1, "{summary}");
-        assert!(results.fetch_rate > 1500.0 && results.scan_rate > 55.0, "{summary}");
+        assert!(results.fetch_rate > 1100.0 && results.scan_rate > 115.0, "{summary}");
     }
 }
 
@@ -361,4 +374,71 @@ fn stalls_with_another_cause_do_not_limit_a_fast_disk() {
         println!("{interval_range_ms:?} ms: {summary}");
         assert!(results.refusal_rate < 1e-4 * results.fetch_rate, "{summary}");
     }
+}
+
+#[test]
+fn copies_share_the_spare_rate_with_loads() {
+    for copy in [Flow::Snapshot, Flow::CatchUp] {
+        let mut scheduler = create_scheduler();
+        scheduler.limits.catch_up = 1e9;
+        scheduler.set_degraded(true);
+        let flows = [Flow::Scan(ReadClass::Planned), copy].repeat(4);
+        let (rates, _) = run_scheduler(scheduler, SLOW_DISK, true, &flows);
+        let [load_rate, copy_rate] =
+            [0, 1].map(|start| rates.iter().skip(start).step_by(2).sum::<f64>());
+        assert!(load_rate > 70.0 && copy_rate > 70.0, "{load_rate} and {copy_rate} MB/s");
+    }
+}
+
+#[test]
+fn copies_leave_a_core_to_the_foreground() {
+    const STEP: Duration = Duration::from_micros(400);
+    for has_writes in [false, true] {
+        let (mut scheduler, mut end_times) = (create_scheduler(), [Time(0); 12]);
+        let (mut step_count, mut max_running_count) = (0, 0);
+        for now in iterate_ticks(1) {
+            if has_writes {
+                scheduler.record_latency(Foreground::WalWrite, TICK, now);
+            }
+            for end_time in end_times.iter_mut().filter(|time| now >= **time) {
+                if scheduler.poll_copy_step(STEP, now).is_none() {
+                    (*end_time, step_count) = (now + STEP, step_count + 1);
+                }
+            }
+            let running_count = end_times.iter().filter(|&&time| now < time).count();
+            max_running_count = max_running_count.max(running_count);
+        }
+        let used_cores = (STEP * step_count).as_secs_f64();
+        match has_writes {
+            true => assert!((0.75..0.85).contains(&used_cores) && max_running_count == 1),
+            false => assert_eq!(max_running_count, end_times.len()),
+        }
+    }
+}
+
+/// Fails if 12 streams of `flow` more than double the 99th percentile of a local SSD's WAL writes.
+fn check_write_p99(flow: Flow) -> Result<(), String> {
+    let [normal_ms, actual_ms] = [0, 12].map(|stream_count| {
+        let mut scheduler = create_scheduler();
+        scheduler.limits.catch_up = 500e6;
+        let disk = DiskModel { bytes_per_second: 1e9, ..FAST_DISK };
+        let (_, mut latencies) =
+            record_write_latencies(scheduler, disk, true, &vec![flow; stream_count]);
+        latencies.sort_by(f64::total_cmp);
+        latencies[latencies.len() * 99 / 100]
+    });
+    match actual_ms <= 2.0 * normal_ms {
+        true => Ok(()),
+        false => Err(format!("write p99 is {actual_ms:.2} ms, normally {normal_ms:.2} ms")),
+    }
+}
+
+#[test]
+fn rebuild_keeps_write_p99_within_twice_normal() {
+    expect_known_failure(check_write_p99(Flow::Snapshot));
+}
+
+#[test]
+fn preloads_of_a_launch_keep_write_p99_within_twice_normal() {
+    expect_known_failure(check_write_p99(Flow::Scan(ReadClass::Planned)));
 }

@@ -62,6 +62,7 @@ pub(super) fn spawn_threads(server: &Arc<Server>) -> io::Result<()> {
     let compaction_thread = spawn_task(server, "compaction", IDLE_POLL_INTERVAL, |server| {
         let (engine, disk) = (server.node.engine().clone(), server.disk.clone());
         let get_flow = move || match engine.is_compaction_lagging() {
+            _ if engine.is_reclaiming_space() => Flow::Reclamation,
             true => Flow::LaggingCompaction,
             false => Flow::Compaction,
         };
@@ -125,6 +126,8 @@ pub(super) fn spawn_threads(server: &Arc<Server>) -> io::Result<()> {
             .engine()
             .set_memtable_factor((peak_record_rate / RECORD_RATE_PER_MEMTABLE) as u64);
         server.node.run_maintenance(read_clock())?;
+        let is_degraded = server.node.has_degraded_peer(read_clock());
+        server.disk.lock_scheduler().set_degraded(is_degraded);
         server.append.request_batch();
         Ok(false)
     })?;

@@ -139,14 +139,12 @@ impl FetchTask {
     fn advance_fetch(&mut self, fetch_index: usize) {
         let PendingFetch { job, fetch } = &mut self.fetches[fetch_index];
         let class = job.as_ref().map_or(ReadClass::Demand, |job| job.request.class);
-        while let Some(read_id) = fetch.poll_read() {
+        let poll_read = || {
+            let read_id = fetch.poll_read()?;
             let (_, range) = fetch.get_read(read_id);
-            self.queue.push_read(
-                ReadId { fetch_index, read_id },
-                class,
-                (range.end - range.start) as usize,
-            );
-        }
+            Some((ReadId { fetch_index, read_id }, (range.end - range.start) as usize))
+        };
+        self.queue.push_reads(class, std::iter::from_fn(poll_read));
         if fetch.is_finished()
             && let PendingFetch { job: Some(job), fetch } = self.fetches.remove(fetch_index)
         {

@@ -7,6 +7,7 @@ use std::{fmt, io};
 use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -14,8 +15,8 @@ use prometheus_client::registry::Registry;
 use tercet_log::message::ReadOperation;
 use tercet_net::{NodeConfig, monitoring};
 
-use super::Server;
 use super::readiness::check_readiness;
+use super::{Server, read_clock};
 
 /// The metrics that the server updates itself. The others are read from the node on each scrape.
 pub(super) struct Metrics {
@@ -133,6 +134,8 @@ impl Collector for NodeCollector {
         let engine = server.node.engine().get_statistics();
         let status = server.node.get_status();
         let slots = &status.replica;
+        let [spare_rate, read_rate, read_byte_rate] =
+            server.disk.lock_scheduler().poll_allowed_rates(read_clock());
         #[rustfmt::skip]
         let counters = [
             ("appended_records", "Records received from owners", totals.streamed_records),
@@ -171,6 +174,9 @@ impl Collector for NodeCollector {
             ("removed_bytes", "Space of removed files that is not free yet", server.background.release_queue.get_queued_bytes()),
             ("run_files", "Number of run files", engine.run_file_count),
             ("disk_capacity_bytes", "Size of the data at which the disk counts as full", status.disk_capacity_bytes),
+            ("spare_bytes_per_second", "Rate that bulk transfers share during writes and fetches", spare_rate as u64),
+            ("allowed_reads_per_second", "Rate of disk reads at which bulk transfers wait", read_rate as u64),
+            ("allowed_read_bytes_per_second", "The same in bytes", read_byte_rate as u64),
             ("disk_full", "1 if the disk counts as full", is_disk_full.into()),
             ("blocked_io", "1 if a disk operation has been blocked for 10 s", server.disk.has_blocked_io().into()),
         ];
@@ -182,6 +188,12 @@ impl Collector for NodeCollector {
         }
         for (name, help, value) in gauges {
             encode(name, help, &ConstGauge::<u64>::new(value))?;
+        }
+        let help = "Bytes read from the disk other than for fetches, by kind of work";
+        let mut family =
+            encoder.encode_descriptor("bulk_read_bytes", help, None, MetricType::Counter)?;
+        for (flow, counter) in server.disk.iterate_bulk_read_bytes() {
+            counter.encode(family.encode_family(&[("flow", format!("{flow:?}"))])?)?;
         }
         Ok(())
     }

@@ -120,6 +120,11 @@ impl<'a> PeerStreams<'a> {
         }
     }
 
+    /// For a read that nothing waits for. Each change of peers wastes what the first has read ahead.
+    pub fn skip_early_hedges(&mut self) {
+        self.hedge_count = HEDGE_DELAYS.len() - 1;
+    }
+
     fn get_remaining_wait(&self, peer: NodeId, min_wait: Duration) -> Duration {
         let own_time = self.start_time.elapsed().saturating_sub(self.wait_durations.values().sum());
         let used_time = self.wait_durations.get(&peer).copied().unwrap_or_default();

@@ -144,7 +144,9 @@ fn select_flow(service: Service, operation: &ReadOperation) -> fn(ReadClass) -> 
         _ if service == Service::Copy && operation.get_scan_targets().is_some() => {
             |class| if class == ReadClass::Planned { Flow::Snapshot } else { Flow::Read(class) }
         }
-        _ if service == Service::Copy => Flow::Read,
+        _ if service == Service::Copy => {
+            |class| if class == ReadClass::Planned { Flow::PeerLog } else { Flow::Read(class) }
+        }
         ReadOperation::Scan { .. } => Flow::Scan,
         // Compute nodes limit the size of the keys in their scans.
         ReadOperation::ReadDigests { selection, .. } if *selection == ReadSelection::ALL => {
@@ -235,6 +237,9 @@ fn serve_stream(
         _ = send(ReadResponse::new(request_id, vec![start], false));
     }
     let mut peers = PeerStreams::new(&server, peer_class, pacer.clone());
+    if create_flow(peer_class) == Flow::Snapshot {
+        peers.skip_early_hedges();
+    }
     server.node.serve_paced_read(request, pacer, Some(&mut peers), send);
 }
 

@@ -244,3 +244,15 @@ fn slot_without_an_owner_does_not_interrupt_the_others() {
     cluster.connect().call_until_success(["SET", lost_key, "new owner"]);
     feed.wait_for_text("new owner");
 }
+
+#[test]
+fn deduplication_of_a_stream_appears_in_a_snapshot_and_as_changes() {
+    let cluster = start_small_cluster();
+    let mut client = cluster.connect();
+    call_all(&mut client, &["XADD s 9000000000000-0 f v", "XADD s IDMP shop first * f v"]);
+    let mut feed = Tool::start_feed(&cluster, &["--snapshot"]);
+    feed.wait_for_text(r#""producer":"shop","message":"first","id":"9000000000000-1""#);
+    call_all(&mut client, &["XADD s IDMP shop first * f v", "XCFGSET s IDMP-MAXSIZE 7"]);
+    feed.wait_for_text(r#""set_message_counts","recorded_count":1,"duplicate_count":1"#);
+    feed.wait_for_text(r#""set_message_limits","duration_seconds":100,"max_count":7"#);
+}

@@ -252,6 +252,38 @@ fn undone_demotion_does_not_permit_a_promotion() {
     wait_for_reply(&mut client, "GET key", "value");
 }
 
+/// The promotion of a demoted cluster does not wait for a source's last writes.
+#[test]
+fn standby_is_demoted_only_if_it_abandons_its_source() {
+    let [source, standby] = start_two_clusters();
+    let mut exporter = start_export(&source, &standby, &[]);
+    assert_fails_with(standby.build_command(&["demote"]), "is a standby of cluster");
+    assert!(standby.run_command(&["status"]).contains("It is a standby of cluster"));
+    assert!(!source.run_command(&["status"]).contains("refuses writes"));
+    call_all(&mut source.connect(), &["SET key value"]);
+    wait_for_reply(&mut standby.connect(), "GET key", "value");
+
+    standby.run_command(&["demote", "--abandon-source"]);
+    assert!(standby.run_command(&["status"]).contains("It is demoted, and refuses writes"));
+    exporter.assert_exit(1, "the target has taken another role");
+    standby.run_command(&["promote"]);
+    assert!(!standby.run_command(&["status"]).contains("refuses writes"));
+}
+
+/// A supervisor can keep restarting the exporter of an earlier failover.
+#[test]
+fn demoted_source_overwrites_no_cluster() {
+    let [outdated, current] = start_two_clusters();
+    call_all(&mut current.connect(), &["SET key value"]);
+    for cluster in [&outdated, &current] {
+        cluster.run_command(&["demote"]);
+    }
+    let mut exporter =
+        Tool::spawn(&outdated, &["export", "--target", &get_address(&current), "--overwrite"]);
+    exporter.assert_exit(1, "the source is demoted too");
+    assert_eq!(current.connect().call_until_success(["GET", "key"]), "value".into());
+}
+
 #[test]
 fn superseded_exporter_changes_nothing() {
     let [source, standby] = start_two_clusters();
@@ -329,6 +361,7 @@ fn large_slot_is_copied_in_parts_and_again_after_a_gap() {
     call_all(
         &mut client,
         &[
+            "XADD {a}stream IDMP producer message * name value",
             "XGROUP CREATE {a}stream group 0",
             "XREADGROUP GROUP group consumer COUNT 2 STREAMS {a}stream >",
             "XTRIM {a}stream MAXLEN 99",

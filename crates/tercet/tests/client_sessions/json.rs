@@ -189,6 +189,12 @@ fn documents_are_refused_until_the_upgrade_is_finalized() {
         "MULTI\nINCR k\nJSON.SET {k}document $ 1\nEXEC\nGET k",
         "+OK | +QUEUED | +QUEUED | -ERR json.set needs cluster version 6... | '1'",
     );
+    for command in
+        ["XADD s IDMPAUTO p * f v", "XCFGSET s IDMP-MAXSIZE 5", "XIDMPRECORD s p m 1-0", "INCREX k"]
+    {
+        let reply = client.call(command);
+        assert!(reply.as_error().is_some_and(|error| error.contains("version 6")), "{reply:?}");
+    }
     for rule in
         ["+@json", "+json.debug|memory", "+json.get|key", "-hotkeys", "(+client|capa)", "db=1"]
     {

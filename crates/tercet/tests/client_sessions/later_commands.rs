@@ -165,3 +165,39 @@ fn clusterscan_lists_every_key_through_a_crash_and_from_any_node() {
             .is_some_and(|error| error.contains("cursor"))
     );
 }
+
+#[test]
+fn script_show_returns_the_source() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    let digest = client.call_for_text("SCRIPT LOAD 'return 1'").to_uppercase();
+    client.assert_replies(
+        &format!("SCRIPT SHOW {digest}\nSCRIPT SHOW {}\nSCRIPT SHOW short", "0".repeat(40)),
+        "'return 1' | -NOSCRIPT... | -NOSCRIPT...",
+    );
+    client.assert_replies(
+        "MULTI\nCLIENT REPLY SKIP\nEXEC",
+        "+OK | -ERR Command not allowed inside a transaction | -EXECABORT...",
+    );
+}
+
+#[test]
+fn user_of_a_broadcast_or_a_subscription_keeps_applying_to_it() {
+    let cluster = start_single_node();
+    let [mut admin, mut cache, mut subscriber] =
+        [(); 3].map(|()| Client::connect_to_first(&cluster));
+    admin.assert_replies("ACL SETUSER alice on nopass ~own* %W~secret &news +@all", "+OK");
+    for client in [&mut cache, &mut subscriber] {
+        client.call("HELLO 3 AUTH alice any");
+    }
+    cache.assert_replies("CLIENT TRACKING ON BCAST", "+OK");
+    admin.assert_replies("SET secret 1\nSET own 1", "+OK | +OK");
+    cache.assert_received(">['invalidate', ['own']]");
+    subscriber
+        .assert_replies("SUBSCRIBE news\nAUTH default any", ">['subscribe', 'news', 1] | +OK");
+
+    admin.assert_replies("ACL SETUSER alice resetkeys ~secret resetchannels", "+OK");
+    admin.assert_replies("SET own 2\nSET secret 2", "+OK | +OK");
+    cache.assert_received(">['invalidate', null] | >['invalidate', ['secret']]");
+    subscriber.assert_closed();
+}

@@ -6,6 +6,7 @@ mod client_memory;
 mod conditional_exec;
 mod confirmation;
 mod cross_slot;
+mod deduplication;
 mod disconnection;
 mod event_loops;
 mod expensive_commands;

@@ -1,5 +1,6 @@
 //! An event loop sheds requests once its clients give up on them, and not before.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -167,4 +168,22 @@ fn requests_behind_a_slow_script_are_not_refused_although_others_give_up() {
     drop(closing_clients);
     waiting_clients.into_iter().for_each(|mut client| client.assert_received("0"));
     assert_eq!(client.read_info_counter("shed_pipelines"), 0);
+}
+
+#[test]
+fn overloaded_node_keeps_nine_tenths_of_its_goodput() {
+    let (cluster, mut client) = start_node();
+    let [healthy_duration, overloaded_duration] =
+        [DEFAULT_TIMEOUT, CLIENT_TIMEOUT].map(|timeout| {
+            client.call("FLUSHALL");
+            let (start_time, end_time) = (Instant::now(), OnceCell::new());
+            run_load(&cluster, timeout, |counts| {
+                let is_done = counts.executed.load(Relaxed) >= 2 * CLIENT_COUNT;
+                is_done.then(|| end_time.get_or_init(Instant::now)).is_some()
+            });
+            *end_time.get().unwrap() - start_time
+        });
+    let lost_percent = 100.0 * (1.0 - healthy_duration.div_duration_f64(overloaded_duration));
+    KnownLimits { target: 10.0, hard_limit: 97.0 }
+        .check_value("the percentage of lost goodput", lost_percent);
 }

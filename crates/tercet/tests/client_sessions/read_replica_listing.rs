@@ -1,5 +1,6 @@
 //! How clients learn of read replicas.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use tercet_testkit::{
@@ -153,4 +154,70 @@ fn stopping_follower_waits_for_a_reader_that_keeps_its_map() {
         cluster.terminate(follower);
         reads.join().unwrap().is_ok()
     });
+}
+
+/// Continues a SCAN for at most `call_count` calls. Returns the cursor.
+fn scan_keys(
+    connection: &mut Connection,
+    mut cursor: String,
+    call_count: usize,
+    keys: &mut BTreeSet<String>,
+) -> String {
+    for _ in 0..call_count {
+        let reply = connection.call(["SCAN", &cursor, "COUNT", "10"]);
+        let Some([next_cursor, page]) = reply.as_array() else { panic!("SCAN replied {reply:?}") };
+        keys.extend(page.as_array().unwrap().iter().map(|key| key.as_str().unwrap().to_owned()));
+        cursor = next_cursor.as_str().unwrap().to_owned();
+        if cursor == "0" {
+            break;
+        }
+    }
+    cursor
+}
+
+/// One follower has no port for the added node, and must not give it that of the drained one.
+#[test]
+fn scan_through_a_follower_is_complete_while_its_primary_is_replaced() {
+    let mut cluster = Cluster::builder().read_replicas().added_nodes(2).start();
+    let (primary, follower) = (cluster.find_owner("a"), cluster.find_owner("b"));
+    let (ports, argv) =
+        ([(); 2].map(|()| cluster.allocate_port()), cluster.node(follower).argv.clone());
+    cluster.node_mut(follower).set_flag("--follower-ports", format!("{}-{}", ports[0], ports[1]));
+    cluster.kill(follower);
+    cluster.restart(follower);
+    // An added node copies these.
+    cluster.node_mut(follower).argv = argv;
+    let (address, zone) =
+        (cluster.node(primary).address.clone(), cluster.node(primary).zone.clone());
+    let (mut client, mut expected_keys) = (cluster.connect(), BTreeSet::new());
+    cluster.wait_for_read_replicas();
+    for key in (0..200).map(|index| format!("key{index}")) {
+        client.call_until_success(["SET", &key, &key]);
+        expected_keys.extend((cluster.find_owner(&key) == primary).then_some(key));
+    }
+    let mut scanner = Connection::open(&find_replica(&cluster, follower).address).unwrap();
+    let (shard_id, mut keys) = (scanner.call(["CLUSTER", "MYSHARDID"]), BTreeSet::new());
+    let cursor = scan_keys(&mut scanner, "0".to_owned(), 2, &mut keys);
+    assert_ne!(cursor, "0");
+
+    let added_node = cluster.add_node(Role::Compute, &zone);
+    let added_address = cluster.node(added_node).address.clone();
+    wait_until("the added node has slots", DEFAULT_TIMEOUT, || {
+        scanner.read_slot_map().unwrap().iter().any(|owner| owner.address == added_address)
+    });
+    cluster.run_command(&["drain", "--permanent", &address]);
+    let expected_line = format!("{} for {added_address}", cluster.node(follower).address);
+    wait_until("only the replica without a port is missing", DEFAULT_TIMEOUT, || {
+        let status = cluster.run_command(&["status"]);
+        status.contains(&expected_line) && status.matches(" for 127.").count() == 1
+    });
+    assert!(cluster.read_log(follower).contains("no port of --follower-ports is free"));
+    assert_eq!(scanner.call(["CLUSTER", "MYSHARDID"]), shard_id);
+    scan_keys(&mut scanner, cursor, usize::MAX, &mut keys);
+    assert!(keys.is_superset(&expected_keys), "{:?}", expected_keys.difference(&keys));
+
+    for key in &expected_keys {
+        let mut reader = Connection::open(&cluster.find_follower_address(key)).unwrap();
+        assert_eq!(reader.call(["GET", key]), key.as_str().into());
+    }
 }

@@ -131,3 +131,21 @@ fn tracked_keys_with_long_names_are_invalidated_to_stay_within_the_memory() {
     assert!(client.read_info_counter("tracking_total_keys") > 0);
     assert_peak_fits(&cluster);
 }
+
+#[test]
+fn json_command_reserves_its_matches_text_and_changes() {
+    let (cluster, mut client) = start_small_node();
+    let document = format!("[{}0]", "0,".repeat(499_999));
+    assert_eq!(client.0.call(["JSON.SET", "numbers", "$", &document]).as_str(), Some("OK"));
+    let value = format!("\"{}\"", "v".repeat(120));
+    let reply = client.0.call(["JSON.SET", "numbers", "$[*]", &value]);
+    assert!(reply.as_error().is_some_and(|error| error.starts_with("OOM")), "{reply:?}");
+    let reply = client.call("JSON.GET numbers $[*]");
+    assert!(reply.as_str() == Some(&document), "the reply differs");
+
+    // The undo record of the replaced value exceeds what a command has without a reservation.
+    let document = format!(r#"{{"text":"{}"}}"#, "v".repeat(3_000_000));
+    assert_eq!(client.0.call(["JSON.SET", "large", "$", &document]).as_str(), Some("OK"));
+    client.assert_replies("JSON.SET large $.text 1\nJSON.GET large .text", "+OK | '1'");
+    assert_peak_fits(&cluster);
+}

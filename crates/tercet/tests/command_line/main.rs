@@ -6,6 +6,8 @@ mod dev;
 
 use std::process::Command;
 
+use tercet_wire::ClusterVersion;
+
 fn build_command(arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tercet"));
     command.args(arguments);
@@ -22,4 +24,13 @@ fn assert_failure(command: &mut Command, expected_texts: &[&str]) -> String {
         assert!(stderr.contains(expected), "{expected:?} is not in:\n{stderr}");
     }
     stderr
+}
+
+#[test]
+fn version_names_the_supported_cluster_versions() {
+    let output = build_command(&["--version"]).output().unwrap();
+    let (min, max) = (ClusterVersion::MIN, ClusterVersion::MAX);
+    let expected =
+        format!("tercet {} (cluster versions {min} to {max})\n", env!("CARGO_PKG_VERSION"));
+    assert_eq!(String::from_utf8(output.stdout).unwrap(), expected);
 }

@@ -61,3 +61,18 @@ fn zone_loss_does_not_delay_reads_of_other_slots() {
         KnownLimits { target, hard_limit: 2000.0 }.check_value("read p99 in ms", worst_p99_ms);
     }
 }
+
+/// Each player is used equally often, no successor holds a key, and the misses exceed the disks' rate.
+#[test]
+#[ignore = "requires root"]
+fn cold_takeover_makes_no_request_of_another_slot_late() {
+    let report = run_game(
+        "--players 20000 --zipf 0 --env TERCET_HOT_SET_PERCENT=0 --disk-iops 50 \
+         --env TERCET_MEMTABLE_SIZE=1MiB --fault kill:owner-0@1s",
+    );
+    let get_value = |name: &str| report.measurements[name];
+    assert!(get_value("TRYAGAIN replies") > 0.0, "storage has refused no fetch");
+    let name = "unaffected read p99 in the worst second ms";
+    KnownLimits { target: 50.0, hard_limit: 2000.0 }.check_value(name, get_value(name));
+    assert_eq!(get_value("unaffected failures"), 0.0);
+}

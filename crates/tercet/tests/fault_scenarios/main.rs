@@ -1,6 +1,7 @@
 //! The promises under faults: real processes, recorded load and a checked history.
 //! `tercet-chaos list` prints the schedule of each scenario.
 
+mod down_forwarder;
 mod evacuation;
 mod isolation;
 mod latency;

@@ -204,7 +204,12 @@ fn renamed_large_list_is_written_in_several_calls() {
 fn check_rename_of_large_key(add_command: &str, length_command: &str) {
     let (mut cluster, mut client, server, mut target) = start_both_sides(&[]);
     let script = "for index = 1, 600000 do redis.call(ARGV[1], KEYS[1], 'member' .. index) end";
-    client.call_until_success(["EVAL", script, "1", "{a}old", add_command]);
+    // After a timeout, the retry and the next commands would get BUSY.
+    client = client.with_timeout(DEFAULT_TIMEOUT);
+    assert_eq!(
+        client.call_until_success(["EVAL", script, "1", "{a}old", add_command]),
+        tercet_resp::Value::Null
+    );
     let mut exporter = start_export(&mut cluster, &server);
     call_all(&mut target, &["CONFIG RESETSTAT"]);
     call_all(&mut client, &["RENAME {a}old {a}new", &format!("{add_command} {{a}}new last")]);

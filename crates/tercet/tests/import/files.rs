@@ -240,3 +240,27 @@ fn parts_import_their_own_files_and_finish_checks_that() {
     let actual = call_all(&mut cluster.connect(), &["GET a", "GET b", "DBSIZE"]);
     assert_eq!(actual, ["1".into(), "1".into(), 2.into()]);
 }
+
+#[test]
+fn part_is_refused_if_another_has_a_different_version_of_its_library() {
+    let cluster = Cluster::builder().compute_nodes(2).start();
+    // The keys are in the slots 3300, 7365 and 15495.
+    let sources = [("b", 1), ("c", 1), ("a", 2)].map(|(key, version)| {
+        let (server, mut source) = start_source("valkey-server", &[]);
+        let library = format!(
+            "#!lua name=game\nredis.register_function('version', function() return {version} end)"
+        );
+        source.call_until_success(["FUNCTION", "LOAD", &library]);
+        source.call_until_success(["SET", key, "1"]);
+        (save_snapshot(&server), server)
+    });
+    let [first, second, third] = sources.each_ref().map(|(path, _)| path.as_str());
+    cluster.run_command(&["import", "--rdb", first, "--slots", "0-4095"]);
+    cluster.run_command(&["import", "--rdb", second, "--slots", "4096-8191"]);
+    let import = ["import", "--rdb", third, "--slots", "8192-16383"];
+    assert_fails_with(cluster.build_command(&import), "has another version of function library");
+    let mut client = cluster.connect();
+    assert_eq!(call_all(&mut client, &["FCALL version 1 b", "GET a"]), [1.into(), Value::Null]);
+    cluster.run_command(&[&import[..], &["--overwrite"]].concat());
+    assert_eq!(call_all(&mut client, &["FCALL version 1 b", "GET a"]), [2.into(), "1".into()]);
+}

@@ -45,9 +45,19 @@ fn read_chunk(mut stream: &TcpStream) -> Option<Vec<u8>> {
     Some(buffer[..length].to_vec())
 }
 
-fn connect_to_node(client: &TcpStream, address: &str, trigger: &Trigger) -> io::Result<TcpStream> {
+fn connect_to_node(
+    mut client: &TcpStream,
+    address: &str,
+    trigger: &Trigger,
+) -> io::Result<TcpStream> {
     let mut buffer = [0; 256];
-    let length = client.peek(&mut buffer)?;
+    let mut length = client.peek(&mut buffer)?;
+    // The loader waits for this reply before it sends the request that decides the route.
+    if contains_text(&buffer[..length], "tercet-loader") {
+        client.read_exact(&mut buffer[..length])?;
+        client.write_all(b"+OK\r\n")?;
+        length = client.peek(&mut buffer)?;
+    }
     let is_match = |pattern: &mut String| contains_text(&buffer[..length], pattern);
     let is_misrouted = trigger.misrouting_pattern.lock().unwrap().take_if(is_match).is_some();
     let mut addresses = trigger.node_addresses.iter();

@@ -6,6 +6,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Mutex;
 
 use tercet_testkit::find_tercet_binary;
 use tercet_wire::ClusterVersion;
@@ -113,6 +114,8 @@ fn copy_sources(root: &Path, path: &Path, output_directory: &Path) {
 }
 
 pub fn build_next_release() -> PathBuf {
+    static BUILD_LOCK: Mutex<()> = Mutex::new(());
+    let _guard = BUILD_LOCK.lock().unwrap();
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let temporary_directory = Path::new(env!("CARGO_TARGET_TMPDIR"));
     let directory = temporary_directory.join("next-release");
@@ -121,7 +124,9 @@ pub fn build_next_release() -> PathBuf {
         copy_sources(&root, Path::new(path), &directory);
     }
     let mut build = Command::new(env!("CARGO"));
-    build.args(["build", "--offline", "--package", "tercet", "--target-dir"]);
+    // Naming any test target selects the features with which the dependencies are already built.
+    build.args(["build", "--offline", "--workspace", "--bin", "tercet-next"]);
+    build.args(["--test", "additions", "--target-dir"]);
     build.arg(temporary_directory.parent().unwrap()).current_dir(directory);
     // Cargo's variables for this test would make build scripts of dependencies run again.
     for (name, _) in std::env::vars() {
@@ -132,6 +137,15 @@ pub fn build_next_release() -> PathBuf {
     build.env("CARGO_INCREMENTAL", "0").env("CARGO_PROFILE_DEV_DEBUG", "false");
     assert!(build.status().unwrap().success());
     find_tercet_binary().with_file_name("tercet-next")
+}
+
+/// Lets `.ci/run` compile while no cluster runs. The upgrade test then finds the build current.
+#[test]
+#[ignore = "builds a second binary"]
+fn builds_with_the_next_cluster_version() {
+    let output = Command::new(build_next_release()).arg("--version").output().unwrap();
+    let expected = format!(" to {})\n", ClusterVersion::MAX.0 + 1);
+    assert!(output.stdout.ends_with(expected.as_bytes()), "{output:?}");
 }
 
 /// The test that builds is slow, so this one tells a contributor earlier.

@@ -4,11 +4,15 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use tercet_log::HashRange;
-use tercet_log::message::{ReadItem, ReadOperation, ReadTarget};
+use tercet_log::message::{
+    ReadClass, ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadTarget,
+};
 use tercet_net::Service;
-use tercet_testkit::{Cluster, KnownLimits, NodeIndex, Proxy, Role, wait_until};
+use tercet_testkit::{
+    Cluster, KnownLimits, NodeIndex, Proxy, Role, expect_known_failure, wait_until,
+};
 
-use crate::wire::WireClient;
+use crate::wire::{WireClient, find_storage_node};
 use crate::{read_metric, wait_for_metric};
 
 const VALUE_BYTES: u64 = 1 << 20;
@@ -101,6 +105,36 @@ fn takeover_does_not_wait_for_the_copy_after_the_partner_of_a_witness_fails() {
     cluster.connect().call_until_success(["SET", "key", "new"]);
     let copied_bytes = read_copied_bytes(&cluster, witness) - start_bytes;
     assert!(copied_bytes <= GAP_BYTES / 2, "the write waited for a copy of {copied_bytes} bytes");
+}
+
+/// A successor that follows it takes its table for current, although that lacks the whole gap.
+#[test]
+fn lagging_replica_does_not_report_the_end_of_a_log_to_a_follower() {
+    const KEY_SLOT: u16 = 12539;
+    let (cluster, [lagging, ..]) = start_with_lagging_replica();
+    let (wire, address) = (WireClient::connect(&cluster), &cluster.node(lagging).address);
+    let request = ReadRequest {
+        request_id: 0,
+        storage_node: find_storage_node(&wire.read_topology(), address),
+        class: ReadClass::Planned,
+        operation: ReadOperation::FollowLog { starts: vec![(KEY_SLOT, 1)], interval_ms: 100 },
+    };
+    let item = wire.run(async {
+        let mut connection = wire.network.connect(address, Service::Read).await.unwrap();
+        connection.send(&request).await.unwrap();
+        loop {
+            let mut items = connection.receive::<ReadResponse>().await.unwrap().items.into_iter();
+            if let Some(item) = items.find(|item| !matches!(item, ReadItem::Records(_))) {
+                return item;
+            }
+        }
+    });
+    expect_known_failure(match item {
+        ReadItem::LogEnd { commit_lsn, .. } if commit_lsn < GAP_BYTES / VALUE_BYTES => {
+            Err(format!("the replica reports the end at LSN {commit_lsn}"))
+        }
+        _ => Ok(()),
+    });
 }
 
 #[test]

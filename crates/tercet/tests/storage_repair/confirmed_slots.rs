@@ -68,7 +68,7 @@ fn snapshot_that_two_replicas_agree_on_is_confirmed_at_once() {
 }
 
 #[test]
-fn hot_keys_of_a_confirmed_slot_are_read_without_a_peer() {
+fn successors_and_handoff_targets_read_a_confirmed_slot_without_a_peer() {
     let (cluster, nodes) = start_cluster(configure_cluster().compute_nodes(1));
     let wire = WireClient::connect(&cluster);
     let topology = wire.read_topology();
@@ -76,11 +76,15 @@ fn hot_keys_of_a_confirmed_slot_are_read_without_a_peer() {
     cluster.kill_nodes(&cluster.find_nodes(Role::Controller));
     nodes[1..].iter().for_each(|&node| cluster.pause(node));
     let target = ReadTarget { slot: hash_slot(b"0"), owner_epoch: None, min_lsn: 0 };
-    let targets = vec![(target, HashRange::ALL)];
-    let operation = ReadOperation::ScanRanges { targets, max_key_bytes: Some(1 << 20) };
-    let items =
-        wire.read_items(&topology, &cluster.node(nodes[0]).address, Service::Read, operation);
-    assert!(matches!(items[..], [ReadItem::Effects { .. }, ReadItem::SnapshotEnd { .. }]));
+    let (hash_range, max_key_bytes) = (HashRange::ALL, Some(1 << 20));
+    for operation in [
+        ReadOperation::ScanRanges { targets: vec![(target, hash_range)], max_key_bytes },
+        ReadOperation::Scan { targets: vec![target], hash_range, max_key_bytes },
+    ] {
+        let items =
+            wire.read_items(&topology, &cluster.node(nodes[0]).address, Service::Read, operation);
+        assert!(matches!(items[..], [ReadItem::Effects { .. }, ReadItem::SnapshotEnd { .. }]));
+    }
 }
 
 #[test]

@@ -112,9 +112,10 @@ fn slot_with_three_different_replicas_is_not_served() {
     assert!(reply.as_error().is_some(), "{reply:?}");
 }
 
-fn build_scan() -> ReadOperation {
+/// Without `max_key_bytes` it is a backup's, which needs a peer even if the slot is confirmed.
+fn build_scan(max_key_bytes: Option<u64>) -> ReadOperation {
     let targets = vec![ReadTarget { slot: GOLD_SLOT, owner_epoch: None, min_lsn: 0 }];
-    ReadOperation::Scan { targets, hash_range: HashRange::ALL, max_key_bytes: Some(1 << 20) }
+    ReadOperation::Scan { targets, hash_range: HashRange::ALL, max_key_bytes }
 }
 
 /// Returns the effects that `node` supplies for a load of `gold`'s slot, also if it then fails.
@@ -124,7 +125,7 @@ fn scan_slot(cluster: &Cluster, node: NodeIndex) -> Vec<u8> {
         &wire.read_topology(),
         &cluster.node(node).address,
         Service::Read,
-        build_scan(),
+        build_scan(Some(1 << 20)),
     );
     let get_effects = |item| match item {
         ReadItem::Effects { effects, .. } => Some(effects),
@@ -273,7 +274,12 @@ fn scan_does_not_wait_for_a_paused_peer() {
         let topology = wire.read_topology();
         cluster.pause(nodes[index]);
         let start_time = Instant::now();
-        wire.read_items(&topology, &cluster.node(nodes[0]).address, Service::Read, build_scan());
+        wire.read_items(
+            &topology,
+            &cluster.node(nodes[0]).address,
+            Service::Read,
+            build_scan(None),
+        );
         let duration = start_time.elapsed();
         cluster.resume(nodes[index]);
         duration
@@ -292,7 +298,7 @@ fn isolated_node_refuses_scans_without_waiting_for_its_peers() {
     nodes[1..].iter().for_each(|&node| cluster.pause(node));
     let mut durations = [(); 9].map(|()| {
         let (address, start_time) = (&cluster.node(nodes[0]).address, Instant::now());
-        let items = wire.read_items(&topology, address, Service::Read, build_scan());
+        let items = wire.read_items(&topology, address, Service::Read, build_scan(None));
         assert!(matches!(items[..], [ReadItem::Failed { .. }]), "{items:?}");
         start_time.elapsed()
     });

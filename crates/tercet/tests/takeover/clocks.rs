@@ -171,12 +171,13 @@ fn reply_without_a_record_waits_for_the_replicas() {
     let cluster = Cluster::builder().compute_nodes(1).start();
     let mut client = cluster.connect();
     client.call_until_success(["SET", "key", "value"]);
-    let requests: [&[&str]; 5] = [
+    let requests: [&[&str]; 6] = [
         &["GET", "key"],
         &["SET", "key", "other", "NX"],
         &["EVAL", "return redis.call('GET', KEYS[1])", "1", "key"],
         &["BLPOP", "{key}list", "0.001"],
         &["DBSIZE"],
+        &["SCAN", "0", "MATCH", "{empty}*"],
     ];
     let mut connections = requests.map(|request| {
         client.call_until_success(request);

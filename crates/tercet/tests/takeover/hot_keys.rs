@@ -189,6 +189,64 @@ fn restart_check_waits_until_a_restarted_successor_holds_its_hot_keys() {
 }
 
 #[test]
+fn paused_successor_keeps_its_hot_keys() {
+    let (cluster, mut client) = start_with_strings(Cluster::builder());
+    send_to_keys(&mut client, HOT_KEYS, "GET", &[]);
+    wait_for_successor(&cluster, HOT_KEYS.len());
+    let is_successor = |&node: &NodeIndex| read_metric(&cluster, node, "followed_hot_keys") > 0;
+    let successor = cluster.find_nodes(Role::Compute).into_iter().find(is_successor).unwrap();
+    let loaded_bytes = read_metric(&cluster, successor, "loaded_bytes_total");
+
+    cluster.pause(successor);
+    wait_until("the successor to be down", TIMEOUT, || {
+        cluster.run_command(&["status"]).contains("Compute nodes down")
+    });
+    send_to_keys(&mut client, HOT_KEYS, "APPEND", &["!"]);
+    cluster.resume(successor);
+    wait_for_restart_check(&cluster);
+    let address = &cluster.node(successor).address;
+    cluster.run_command(&["drain", address]);
+    cluster.run_command(&["drain", address, "--cancel"]);
+    wait_for_restart_check(&cluster);
+    wait_for_successor(&cluster, HOT_KEYS.len());
+    assert_eq!(read_metric(&cluster, successor, "loaded_bytes_total"), loaded_bytes);
+
+    cluster.kill(cluster.find_owner("slot"));
+    assert_eq!(assert_values(&cluster, HOT_KEYS, "!"), successor);
+    assert_no_fetch(&cluster, successor);
+}
+
+#[test]
+fn successor_without_room_omits_the_largest_keys_and_the_status_says_so() {
+    let builder = Cluster::builder().compute_nodes(2).env("TERCET_HOT_SET_PERCENT", "100");
+    let mut cluster = builder.env("TERCET_BALANCE_BY", "slots").start();
+    let owner = cluster.find_owner("slot");
+    let successor =
+        cluster.find_nodes(Role::Compute).into_iter().find(|&node| node != owner).unwrap();
+    cluster.node_mut(successor).set_flag("--max-memory", "4MB");
+    cluster.restart(successor);
+    wait_for_restart_check(&cluster);
+
+    let mut client = cluster.connect();
+    let build_write = |index| vec!["SET".into(), make_key(index), make_value(index)];
+    send_commands(&mut client, HOT_KEYS.map(build_write));
+    send_to_keys(&mut client, 100..200, "SET", &[&"!".repeat(100_000)]);
+    wait_until("the successor to hold a part of the list", TIMEOUT, || {
+        send_to_keys(&mut client, 0..200, "STRLEN", &[]);
+        let [followed_count, excess_count, missing_count] =
+            ["followed_hot_keys", "excess_hot_keys", "missing_hot_keys"]
+                .map(|name| read_metric(&cluster, successor, name));
+        followed_count + excess_count == 160 && excess_count > 50 && missing_count == 0
+    });
+    wait_until("the status to show the omitted keys", TIMEOUT, || {
+        cluster.run_command(&["status"]).contains("Hot keys that do not fit")
+    });
+    // At most 40 of the large values fit, and a uniform sample would have only 24 of the small ones.
+    assert!(read_metric(&cluster, successor, "followed_hot_keys") > 75);
+    assert!(read_metric(&cluster, successor, "followed_bytes") < 4_000_000);
+}
+
+#[test]
 fn successor_does_not_poll_the_log() {
     let (cluster, mut client) = start_with_strings(Cluster::builder());
     send_to_keys(&mut client, HOT_KEYS, "GET", &[]);

@@ -101,9 +101,14 @@ impl Point {
         Cell::from_point(self, SCORE_PRECISION, MAX_LATITUDE).to_hash() as f64
     }
 
+    /// As [`Self::from_score`], for a score that ZADD may have set to any number.
+    pub(super) fn decode_score(score: f64) -> Option<Self> {
+        (0.0..u64::MAX as f64).contains(&score).then(|| Self::from_score(score))
+    }
+
     /// Returns the center of the cell that `score` identifies.
     pub(super) fn from_score(score: f64) -> Self {
-        let hash = score as i64 as u64;
+        let hash = score as u64;
         let [minimum, maximum] = Cell {
             column: compact_bits(hash >> 1),
             row: compact_bits(hash),

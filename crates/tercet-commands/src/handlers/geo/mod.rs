@@ -77,8 +77,8 @@ fn write_positions(
     let set = context.transaction.get_sorted_set(arguments[1])?;
     context.reply.write_array_header(arguments.len() - 2);
     for member in &arguments[2..] {
-        match set.and_then(|set| set.get_score(member)) {
-            Some(score) => write_position(&mut context.reply, Point::from_score(score)),
+        match set.and_then(|set| set.get_score(member)).and_then(Point::decode_score) {
+            Some(point) => write_position(&mut context.reply, point),
             None if arguments[0].eq_ignore_ascii_case(b"GEOPOS") => {
                 context.reply.write_null_array()
             }
@@ -103,7 +103,7 @@ pub(crate) fn execute_geodist(context: &mut Context, arguments: &[&[u8]]) -> Com
         _ => return Err(CommandError::Syntax),
     };
     let set = context.transaction.get_sorted_set(arguments[1])?;
-    let find_point = |member| set?.get_score(member).map(Point::from_score);
+    let find_point = |member| set?.get_score(member).and_then(Point::decode_score);
     match find_point(arguments[2]).zip(find_point(arguments[3])) {
         Some((from, to)) => {
             write_distance(&mut context.reply, from.compute_distance(to) / unit_meters)

@@ -143,10 +143,11 @@ impl<'a> Query<'a> {
     }
 
     fn center_on_member(&mut self, set: Option<SortedSetView>, member: &[u8]) -> CommandResult {
-        let score = set
+        let center = set
             .map_or(Some(0.0), |set| set.get_score(member))
+            .and_then(Point::decode_score)
             .ok_or("could not decode requested zset member")?;
-        (self.center, self.is_centered_on_member) = (Some(Point::from_score(score)), true);
+        (self.center, self.is_centered_on_member) = (Some(center), true);
         Ok(())
     }
 

@@ -6,8 +6,9 @@ use tercet_resp::parse_integer;
 
 use super::read::parse_get_arguments;
 use super::update::resolve_popped_index;
-use super::{ROOT_PATH, get_path_argument};
+use super::{ROOT_PATH, TEXT_RATIO, get_path_argument};
 use crate::MAX_INLINE_COST;
+use crate::working_memory::STORED_COPY_COUNT;
 
 /// For parsing, formatting or copying one byte of text or of a packed value. A packed byte has at
 /// most this much text, so a cost also bounds a reply.
@@ -25,6 +26,8 @@ pub(crate) enum JsonExtent {
     Contents,
     /// The contents unless the match is the root, which is freed elsewhere.
     ReplacedContents,
+    /// The same for JSON.SET, which leaves the event loop by itself if it finds a large value.
+    Assignment,
     PoppedElement,
     Get,
     MultiGet,
@@ -38,7 +41,8 @@ impl JsonExtent {
             "type" | "strlen" | "arrlen" | "objlen" | "numincrby" | "nummultby" | "toggle"
             | "arrappend" | "arrinsert" => Self::Header,
             "strappend" => Self::StringEnd,
-            "set" | "del" | "forget" | "clear" => Self::ReplacedContents,
+            "set" => Self::Assignment,
+            "del" | "forget" | "clear" => Self::ReplacedContents,
             "arrpop" => Self::PoppedElement,
             "get" => Self::Get,
             "mget" => Self::MultiGet,
@@ -49,7 +53,7 @@ impl JsonExtent {
     }
 
     pub(crate) fn has_short_reply(self) -> bool {
-        matches!(self, Self::ReplacedContents | Self::MultiSet)
+        matches!(self, Self::ReplacedContents | Self::Assignment | Self::MultiSet)
     }
 
     pub(crate) fn estimate_cost(
@@ -86,6 +90,14 @@ impl JsonExtent {
     }
 }
 
+/// The memory that a costly command takes without asking for more. `largest_bytes` is the size of the
+/// largest of its documents.
+pub(crate) fn estimate_working_bytes(largest_bytes: usize, arguments: &[&[u8]]) -> usize {
+    let argument_bytes: usize = arguments.iter().map(|argument| argument.len()).sum();
+    // A write has no such text, but keeps what it replaces for a rollback.
+    largest_bytes * TEXT_RATIO + argument_bytes * (STORED_COPY_COUNT + 1)
+}
+
 struct Estimate<'a> {
     extent: JsonExtent,
     table: &'a SlotTable,
@@ -109,7 +121,8 @@ impl Estimate<'_> {
 
     fn charge_path(&self, key: &[u8], text: &[u8]) -> usize {
         use JsonExtent::*;
-        if matches!(self.extent, Header | StringEnd) && Path::is_plainly_singular(text) {
+        if matches!(self.extent, Header | StringEnd | Assignment) && Path::is_plainly_singular(text)
+        {
             return 0;
         }
         let root = match self.table.measure_key(key, self.now_ms).map(|size| size.value) {
@@ -135,7 +148,7 @@ impl Estimate<'_> {
         };
         let target = path.select_values(root, budget).ok().and_then(|mut values| values.pop());
         let visited = match (self.extent, target) {
-            (Header | StringEnd, _) => None,
+            (Header | StringEnd | Assignment, _) => None,
             (ReplacedContents | MultiSet, _) if path.is_root() => None,
             _ if self.table.has_pre_image(key) => Some(root),
             (PoppedElement, Some(Value::Array(elements))) => {

@@ -12,8 +12,11 @@ use tercet_data::json::{Budget, DeltaList, Draft, JsonError, Value};
 use tercet_resp::ReplyWriter;
 
 use crate::error::{MAX_QUOTED_BYTES, truncate_text};
+use crate::working_memory::STORED_COPY_COUNT;
 use crate::{CommandError, CommandResult, Context, EventClasses};
 
+/// Few documents have more text than this many times their packed length.
+const TEXT_RATIO: usize = 2;
 const ROOT_PATH: &[u8] = b".";
 const MISSING_KEY_MESSAGE: &str = "could not perform this operation on a key that doesn't exist";
 
@@ -23,6 +26,7 @@ impl From<JsonError> for CommandError {
             JsonError::TooLarge | JsonError::TooCostly(_) => {
                 Self::Internal(error.to_string().into())
             }
+            JsonError::OutOfMemory => Self::NeedsMemory,
             _ => error.to_string().into(),
         }
     }
@@ -42,8 +46,29 @@ fn make_path_error(path: &[u8], suffix: &str) -> CommandError {
     format!("Path '{}' does not exist{suffix}", truncate_text(path, MAX_QUOTED_BYTES)).into()
 }
 
-fn create_budget(root: Value, arguments: &[&[u8]]) -> Budget {
-    Budget::new(root.packed_length() + arguments.iter().map(|bytes| bytes.len()).sum::<usize>())
+/// What a command may use for one document.
+#[derive(Clone, Copy)]
+struct Allowance {
+    argument_bytes: usize,
+    spare_bytes: usize,
+}
+
+impl Allowance {
+    fn new(spare_bytes: usize, arguments: &[&[u8]]) -> Self {
+        Self { argument_bytes: arguments.iter().map(|bytes| bytes.len()).sum(), spare_bytes }
+    }
+
+    /// Matches and text get half of the spare memory, and deltas the other half. Beyond it, they may
+    /// have the sizes for which [`cost::estimate_working_bytes`] reserves memory.
+    fn create_budget(self, root: Value) -> Budget {
+        let input_bytes = root.packed_length() + self.argument_bytes;
+        Budget::new(input_bytes).with_memory_limit(self.spare_bytes / 2 + TEXT_RATIO * input_bytes)
+    }
+
+    fn create_deltas(self, root: Option<Value>) -> DeltaList {
+        let max_bytes = self.spare_bytes / 2 / STORED_COPY_COUNT + self.argument_bytes;
+        DeltaList::new(root).with_memory_limit(max_bytes)
+    }
 }
 
 /// Calls `read` with the document `key` and the reply.

@@ -8,7 +8,7 @@ use tercet_data::json::{Budget, PackedValue, Path, Value, Whitespace, format_tex
 use tercet_resp::ReplyWriter;
 
 use super::{
-    MISSING_KEY_MESSAGE, ROOT_PATH, check_argument_count, create_budget, get_path_argument,
+    Allowance, MISSING_KEY_MESSAGE, ROOT_PATH, check_argument_count, get_path_argument,
     has_native_reply, make_path_error, read_document, write_number,
 };
 use crate::arguments::{Keyword, parse_integer};
@@ -84,12 +84,13 @@ pub(crate) fn execute_get(context: &mut Context, arguments: &[&[u8]]) -> Command
     }
     let paths = texts.iter().map(|text| Path::parse(text)).collect::<Result<Vec<_>, _>>()?;
     let is_legacy = paths.iter().all(Path::is_legacy);
+    let allowance = Allowance::new(context.spare_bytes, arguments);
     read_document(context, arguments[1], |draft, reply| {
         let Some(root) = draft.get_root() else {
             reply.write_null();
             return Ok(());
         };
-        let budget = &mut create_budget(root, arguments);
+        let budget = &mut allowance.create_budget(root);
         let mut selections = texts.iter().zip(&paths).map(|(text, path)| {
             let selection = Selection::select(path, root, is_legacy, budget)?;
             Ok((Value::String(text), selection.ok_or_else(|| make_path_error(text, ""))?))
@@ -106,11 +107,12 @@ pub(crate) fn execute_get(context: &mut Context, arguments: &[&[u8]]) -> Command
 pub(crate) fn execute_mget(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let (text, keys) = arguments[1..].split_last().expect("the arity is at least 3");
     let (path, mut total_budget) = (Path::parse(text)?, Budget::MAX);
+    let allowance = Allowance::new(context.spare_bytes, &[text]);
     context.reply.write_array_header(keys.len());
     for key in keys {
         let result = context.transaction.read_json(key, |draft| -> CommandResult<_> {
             let Some(root) = draft.get_root() else { return Ok(None) };
-            let budget = &mut create_budget(root, &[text]);
+            let budget = &mut allowance.create_budget(root);
             let step_count = budget.get_remaining_steps();
             let selection = Selection::select(&path, root, path.is_legacy(), budget)?;
             let text = selection.map(|values| format_text(&values, Whitespace::default(), budget));
@@ -153,6 +155,7 @@ impl Query {
     ) -> CommandResult {
         let text = get_path_argument(arguments, 2);
         let path = Path::parse(text)?;
+        let allowance = Allowance::new(context.spare_bytes, arguments);
         read_document(context, arguments[1], |draft, reply| {
             let Some(root) = draft.get_root() else {
                 if self.needs_key && !path.is_legacy() {
@@ -161,7 +164,7 @@ impl Query {
                 reply.write_null();
                 return Ok(());
             };
-            let budget = &mut create_budget(root, arguments);
+            let budget = &mut allowance.create_budget(root);
             let values = path.select_values(root, budget)?;
             if !path.is_legacy() {
                 reply.write_array_header(values.len());

@@ -9,7 +9,7 @@ use tercet_data::json::{
 };
 
 use super::{
-    MISSING_KEY_MESSAGE, apply_deltas, check_argument_count, create_budget, emit_event,
+    Allowance, MISSING_KEY_MESSAGE, apply_deltas, check_argument_count, emit_event,
     get_path_argument, make_path_error, read_document,
 };
 use crate::arguments::Keyword;
@@ -30,13 +30,14 @@ struct Assignment<'a> {
     path: Path<'a>,
     value: PackedValue,
     mode: Mode,
+    allowance: Allowance,
 }
 
 impl<'a> Assignment<'a> {
     /// `arguments` starts with the key, the path and the value.
-    fn parse(arguments: &'a [&'a [u8]], mode: Mode) -> CommandResult<Self> {
+    fn parse(arguments: &'a [&'a [u8]], mode: Mode, spare_bytes: usize) -> CommandResult<Self> {
         let (path, value) = (Path::parse(arguments[1])?, PackedValue::parse(arguments[2])?);
-        Ok(Self { arguments, path, value, mode })
+        Ok(Self { arguments, path, value, mode, allowance: Allowance::new(spare_bytes, arguments) })
     }
 
     /// The value for a location that has none yet.
@@ -49,7 +50,7 @@ impl<'a> Assignment<'a> {
 
     /// `None` if the condition does not hold, or no parent of the path exists.
     fn derive_deltas(&self, root: Option<Value>) -> CommandResult<Option<DeltaList>> {
-        let mut deltas = DeltaList::new(root);
+        let mut deltas = self.allowance.create_deltas(root);
         let Some(root) = root else {
             if self.mode == Mode::SetIfPresent {
                 return Ok(None);
@@ -59,7 +60,7 @@ impl<'a> Assignment<'a> {
             deltas.push(Location::ROOT, Operation::Replace(self.get_new_value().as_value()))?;
             return Ok(Some(deltas));
         };
-        let budget = &mut create_budget(root, self.arguments);
+        let budget = &mut self.allowance.create_budget(root);
         let matches = self.path.find_matches(root, budget)?;
         match (matches.is_empty(), self.mode) {
             (true, Mode::SetIfPresent) | (false, Mode::SetIfAbsent) => return Ok(None),
@@ -163,11 +164,12 @@ pub(crate) fn execute_set(context: &mut Context, arguments: &[&[u8]]) -> Command
         Some(b"XX") => Mode::SetIfPresent,
         Some(_) => return Err(CommandError::Syntax),
     };
-    Assignment::parse(&arguments[1..], mode)?.execute(context, "json.set")
+    Assignment::parse(&arguments[1..], mode, context.spare_bytes)?.execute(context, "json.set")
 }
 
 pub(crate) fn execute_merge(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
-    Assignment::parse(&arguments[1..], Mode::Merge)?.execute(context, "json.merge")
+    Assignment::parse(&arguments[1..], Mode::Merge, context.spare_bytes)?
+        .execute(context, "json.merge")
 }
 
 pub(crate) fn execute_mset(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
@@ -178,11 +180,11 @@ pub(crate) fn execute_mset(context: &mut Context, arguments: &[&[u8]]) -> Comman
     for (index, [key, ..]) in triples.iter().enumerate() {
         indexes_by_key.entry(key).or_default().push(index);
     }
-    let mut writes = BTreeMap::new();
+    let (mut writes, spare_bytes) = (BTreeMap::new(), context.spare_bytes / triples.len());
     for (key, indexes) in indexes_by_key {
         read_document(context, key, |draft, _| {
             for &index in &indexes {
-                let assignment = Assignment::parse(&triples[index], Mode::Set)?;
+                let assignment = Assignment::parse(&triples[index], Mode::Set, spare_bytes)?;
                 let deltas = assignment.derive_deltas(draft.get_root())?;
                 let deltas = deltas.ok_or_else(|| make_path_error(triples[index][1], ""))?;
                 // The key's later paths refer to the result.
@@ -227,10 +229,11 @@ fn remove_values<'a>(
 pub(crate) fn execute_del(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     check_argument_count(arguments, 3)?;
     let (key, path) = (arguments[1], Path::parse(get_path_argument(arguments, 2))?);
+    let allowance = Allowance::new(context.spare_bytes, arguments);
     let (count, deltas) = read_document(context, key, |draft, _| {
-        let mut deltas = DeltaList::new(draft.get_root());
+        let mut deltas = allowance.create_deltas(draft.get_root());
         let Some(root) = draft.get_root() else { return Ok((0, deltas)) };
-        let matches = path.find_matches(root, &mut create_budget(root, arguments))?;
+        let matches = path.find_matches(root, &mut allowance.create_budget(root))?;
         let matches = matches.sort_outermost();
         remove_values(matches.iter().map(|(location, _)| *location), &mut deltas)?;
         Ok((matches.len(), deltas))
@@ -246,10 +249,11 @@ pub(crate) fn execute_del(context: &mut Context, arguments: &[&[u8]]) -> Command
 pub(crate) fn execute_clear(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     check_argument_count(arguments, 3)?;
     let path = Path::parse(get_path_argument(arguments, 2))?;
+    let allowance = Allowance::new(context.spare_bytes, arguments);
     let deltas = read_document(context, arguments[1], |draft, reply| {
         let root = draft.get_root().ok_or(MISSING_KEY_MESSAGE)?;
-        let mut deltas = DeltaList::new(Some(root));
-        let matches = path.find_matches(root, &mut create_budget(root, arguments))?;
+        let mut deltas = allowance.create_deltas(Some(root));
+        let matches = path.find_matches(root, &mut allowance.create_budget(root))?;
         for (location, old) in matches.sort_outermost() {
             let cleared = match old {
                 Value::Array(_) => Value::EMPTY_ARRAY,

@@ -7,7 +7,7 @@ use tercet_data::json::{
 use tercet_resp::ReplyWriter;
 
 use super::{
-    MISSING_KEY_MESSAGE, ROOT_PATH, apply_deltas, check_argument_count, create_budget,
+    Allowance, MISSING_KEY_MESSAGE, ROOT_PATH, apply_deltas, check_argument_count,
     get_path_argument, has_native_reply, make_path_error, read_document, write_number,
 };
 use crate::arguments::{parse_integer, resolve_index_range};
@@ -43,10 +43,11 @@ trait Update: Sized {
         event: &'static str,
     ) -> CommandResult {
         let (path, is_native) = (Path::parse(path_text)?, has_native_reply(context));
+        let allowance = Allowance::new(context.spare_bytes, arguments);
         let deltas = read_document(context, arguments[1], |draft, reply| {
             let root = draft.get_root().ok_or(MISSING_KEY_MESSAGE)?;
             let (mut budget, mut deltas) =
-                (create_budget(root, arguments), DeltaList::new(Some(root)));
+                (allowance.create_budget(root), allowance.create_deltas(Some(root)));
             let matches = path.find_matches(root, &mut budget)?;
             for (location, value) in matches.sort_for_writing() {
                 if let Some(operand) = Self::get_operand(value) {
@@ -162,7 +163,10 @@ impl Update for Arithmetic<'_> {
         } else if output.legacy_path.is_some() {
             return write_matches(self, matches, output);
         }
-        output.write_text(&&*results.collect::<CommandResult<smallvec::SmallVec<[_; 1]>>>()?)
+        if matches.len() == 1 {
+            return output.write_text(&[self.compute_result(matches.get(0).1)?]);
+        }
+        output.write_text(&results.collect::<CommandResult<Vec<_>>>()?)
     }
 }
 

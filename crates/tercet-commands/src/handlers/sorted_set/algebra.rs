@@ -5,6 +5,7 @@ use tercet_data::{Transaction, ValueView};
 
 use super::{Layout, copy_entries, normalize_score, store_entries};
 use crate::arguments::{Keyword, Options, get_command_name, parse_double};
+use crate::cost::get_max_candidate_count;
 use crate::handlers::set::{SetOperation, parse_cardinality_limit};
 use crate::{CommandError, CommandResult, Context};
 
@@ -91,12 +92,13 @@ fn take_inputs<'a>(
 fn intersect_inputs<'a>(
     inputs: &mut [Input<'a>],
     aggregate: Aggregate,
+    max_candidate_count: usize,
 ) -> impl Iterator<Item = Entry<'a>> {
     inputs.sort_by_key(|input| input.length);
     let (smallest, others) = inputs.split_first().expect("there is at least one input");
     let lookups: Vec<_> =
         others.iter().map(|input| input.prepare_lookups(smallest.length)).collect();
-    smallest.iterate_entries().filter_map(move |(member, score)| {
+    smallest.iterate_entries().take(max_candidate_count).filter_map(move |(member, score)| {
         let mut scores = lookups.iter().map(|get_score| get_score(member));
         let total = scores.try_fold(score, |total, score| Some(aggregate(total, score?)));
         Some((member, total?))
@@ -160,7 +162,9 @@ fn evaluate_operation<'a>(
         }
     }
     let mut entries: Vec<_> = match operation {
-        SetOperation::Intersection => intersect_inputs(&mut inputs, aggregate).collect(),
+        SetOperation::Intersection => {
+            intersect_inputs(&mut inputs, aggregate, usize::MAX).collect()
+        }
         SetOperation::Union => unite_inputs(&mut inputs, aggregate).into_iter().collect(),
         SetOperation::Difference => subtract_inputs(&inputs).into_iter().collect(),
     };
@@ -205,9 +209,14 @@ pub(crate) fn execute_store(
 }
 
 pub(crate) fn execute_zintercard(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
-    let mut options = Options::new(&arguments[1..]);
+    let (mut options, spare_bytes) = (Options::new(&arguments[1..]), context.spare_bytes);
     let mut inputs = take_inputs(context.transaction, &mut options, arguments)?;
     let limit = parse_cardinality_limit(options)?;
-    context.reply.write_count(intersect_inputs(&mut inputs, add_scores).take(limit).count());
+    let max_count = get_max_candidate_count(spare_bytes, inputs.len(), limit);
+    let count = intersect_inputs(&mut inputs, add_scores, max_count).take(limit).count();
+    if count < limit && inputs[0].length > max_count {
+        return Err(CommandError::NeedsMemory);
+    }
+    context.reply.write_count(count);
     Ok(())
 }

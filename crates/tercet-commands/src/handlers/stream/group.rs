@@ -181,6 +181,7 @@ pub(crate) fn execute_set_position(
     if is_create && stream.get_groups().contains_key(path.group) {
         return Err(CommandError::Coded("BUSYGROUP Consumer Group name already exists".into()));
     }
+    let read_count = read_count.min(Some(stream.get_metadata().added_count));
     path.set_position(context, GroupPosition { last_delivered_id, read_count })?;
     context.emit_event(
         EventClasses::STREAM,

@@ -4,7 +4,6 @@ use tercet_data::stream::StreamId;
 use tercet_resp::ReplyWriter;
 
 use crate::CommandResult;
-use crate::arguments::parse_lenient_unsigned;
 
 const INVALID_ID_MESSAGE: &str = "Invalid stream ID specified as stream command argument";
 
@@ -12,7 +11,7 @@ fn parse_with_default_sequence(argument: &[u8], default_sequence: u64) -> Comman
     let mut parts = argument.splitn(2, |&byte| byte == b'-').map(|part| {
         match tercet_resp::parse_integer(part) {
             Some(value) => u64::try_from(value).ok(),
-            None => parse_lenient_unsigned(part),
+            None => str::from_utf8(part.trim_ascii_start()).ok()?.parse().ok(),
         }
     });
     let milliseconds = parts.next().flatten().ok_or(INVALID_ID_MESSAGE)?;

@@ -3,6 +3,7 @@
 use tercet_data::stream::{Consumer, ConsumerGroup, Delivery, Stream, StreamId};
 use tercet_resp::ReplyWriter;
 
+use super::deduplication::describe_state;
 use super::group::GroupPath;
 use super::id::write_id;
 use super::{write_array, write_entry};
@@ -73,6 +74,7 @@ pub(crate) fn execute_xinfo_consumers(context: &mut Context, arguments: &[&[u8]]
 }
 
 pub(crate) fn execute_xinfo_stream(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
+    let now_ms = context.get_activity_time_ms();
     let stream = context.transaction.get_stream(arguments[2])?.ok_or(CommandError::NoSuchKey)?;
     let full_count = match arguments[3..] {
         [] => None,
@@ -87,7 +89,9 @@ pub(crate) fn execute_xinfo_stream(context: &mut Context, arguments: &[&[u8]]) -
     };
     let (reply, metadata, chunk_count) =
         (&mut context.reply, stream.get_metadata(), stream.iter_chunk_bounds().len());
-    reply.write_map_header(if full_count.is_some() { 9 } else { 10 });
+    let counters = stream.get_deduplication().map(|state| describe_state(state, now_ms));
+    let counters = counters.as_slice().as_flattened();
+    reply.write_map_header(counters.len() + if full_count.is_some() { 9 } else { 10 });
     start_field(reply, "length").write_count(stream.len());
     start_field(reply, "radix-tree-keys").write_count(chunk_count);
     start_field(reply, "radix-tree-nodes").write_count(chunk_count + 1);
@@ -95,6 +99,9 @@ pub(crate) fn execute_xinfo_stream(context: &mut Context, arguments: &[&[u8]]) -
     write_id(start_field(reply, "max-deleted-entry-id"), metadata.max_deleted_id);
     start_field(reply, "entries-added").write_integer(metadata.added_count as i64);
     write_id(start_field(reply, "recorded-first-entry-id"), stream.get_first_id());
+    for &(name, value) in counters {
+        start_field(reply, name).write_integer(value as i64);
+    }
 
     let mut entries = stream.iter_from(StreamId::MIN);
     if let Some(count) = full_count {

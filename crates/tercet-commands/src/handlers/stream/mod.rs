@@ -1,5 +1,6 @@
 //! Stream commands that do not involve consumer groups.
 
+pub(crate) mod deduplication;
 pub(crate) mod group;
 mod id;
 pub(crate) mod info;
@@ -9,9 +10,12 @@ pub(crate) mod references;
 mod trim;
 
 use tercet_data::End;
-use tercet_data::stream::{StreamDelta, StreamEntry, StreamId, StreamMetadata, encode_items};
+use tercet_data::stream::{
+    GroupPosition, StreamDelta, StreamEntry, StreamId, StreamMetadata, encode_items,
+};
 use tercet_resp::ReplyWriter;
 
+use self::deduplication::{MessageOption, find_expired_messages};
 use self::id::{parse_id, parse_id_set, parse_interval_end, parse_interval_start, write_id};
 use self::trim::TrimOptions;
 use super::finish_counted_change;
@@ -92,15 +96,21 @@ impl RequestedId {
 pub(crate) fn execute_xadd(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let key = arguments[1];
     let (mut trim_options, mut creates_stream) = (TrimOptions::default(), true);
-    let mut options = Options::new(&arguments[2..]);
+    let (mut options, mut message_option) = (Options::new(&arguments[2..]), None);
     loop {
         if options.take_flag("NOMKSTREAM") {
             creates_stream = false;
-        } else if !trim_options.parse_option(&mut options)? {
+        } else if !trim_options.parse_option(&mut options)?
+            && !MessageOption::parse_into(&mut message_option, &mut options)?
+        {
             break;
         }
     }
     let requested_id = options.take_operand().ok().map(RequestedId::parse).transpose()?;
+    let has_given_id = requested_id.is_some_and(|id| id != RequestedId::Automatic);
+    if message_option.is_some() && has_given_id && !context.is_import() {
+        return Err("syntax error, IDMP/IDMPAUTO can be used only with auto-generated IDs".into());
+    }
     trim_options.check_limit()?;
     let items = options.remaining;
     let requested_id = requested_id
@@ -110,14 +120,30 @@ pub(crate) fn execute_xadd(context: &mut Context, arguments: &[&[u8]]) -> Comman
         return Err("The ID specified in XADD must be greater than 0-0".into());
     }
 
-    let last_id = context.transaction.get_stream(key)?.map(|stream| stream.get_metadata().last_id);
-    if last_id.is_none() && !creates_stream {
+    let message =
+        message_option.map(|option| option.resolve_message(context, items)).transpose()?;
+    if let Some(message) = &message
+        && !has_given_id
+        && let Some(id) = message.find_original(context, key)?
+    {
+        write_id(&mut context.reply, id);
+        return Ok(());
+    }
+    let now_ms = context.get_activity_time_ms();
+    let stream = context.transaction.get_stream(key)?;
+    if stream.is_none() && !creates_stream {
         context.reply.write_null();
         return Ok(());
     }
-    let id =
-        requested_id.resolve_id(last_id.unwrap_or_default(), context.get_activity_time_ms())?;
+    let last_id = stream.map(|stream| stream.get_metadata().last_id);
+    let id = requested_id.resolve_id(last_id.unwrap_or_default(), now_ms)?;
+    if let Some(delta) = stream.and_then(|stream| find_expired_messages(stream, now_ms)) {
+        apply_delta(context, key, delta)?;
+    }
     apply_delta(context, key, StreamDelta::Append { id, items: &encode_items(items) })?;
+    if let Some(message) = message {
+        message.record_entry(context, key, id)?;
+    }
     context.emit_event(EventClasses::STREAM, "xadd", key);
     write_id(&mut context.reply, id);
     trim_options.trim_stream(context, key).map(drop)
@@ -228,6 +254,13 @@ pub(crate) fn execute_xsetid(context: &mut Context, arguments: &[&[u8]]) -> Comm
         max_deleted_id = old_metadata.max_deleted_id;
     }
     let added_count = added_count.unwrap_or(old_metadata.added_count);
+    let groups = stream.get_groups().iter().map(|(name, group)| (name, group.position));
+    let groups = groups.filter(|(_, position)| position.read_count > Some(added_count));
+    for (group, position) in Vec::from_iter(groups.map(|(name, position)| (name.clone(), position)))
+    {
+        let position = GroupPosition { read_count: Some(added_count), ..position };
+        apply_delta(context, key, StreamDelta::SetGroup { group: &group, position })?;
+    }
     apply_delta(
         context,
         key,

@@ -166,23 +166,27 @@ impl<'a> ReadRequest<'a> {
         }
     }
 
-    /// The pending entries that `CLAIM` selects, in the order of their last delivery.
+    /// The pending entries that `CLAIM` selects, in the order of their last delivery, and the IDs of
+    /// the deleted ones among them.
     fn find_idle_entries<'s>(
         &self,
         stream: &'s Stream,
         group: &ConsumerGroup,
         now_ms: u64,
-    ) -> Vec<(StreamEntry<'s>, Delivery)> {
-        let Some(min_idle_ms) = self.min_idle_ms else { return Vec::new() };
+    ) -> (Vec<(StreamEntry<'s>, Delivery)>, Vec<StreamId>) {
+        let Some(min_idle_ms) = self.min_idle_ms else { return Default::default() };
         let deliveries = group.pending_entries.iter().map(|(id, entry)| (*id, entry.delivery));
         let is_idle =
             |(_, delivery): &(_, Delivery)| now_ms.saturating_sub(delivery.time_ms) >= min_idle_ms;
-        let mut deliveries = Vec::from_iter(deliveries.filter(is_idle));
+        let (mut deliveries, mut deleted_ids) =
+            (Vec::from_iter(deliveries.filter(is_idle)), Vec::new());
         deliveries.sort_by_key(|(_, delivery)| delivery.time_ms);
-        let entries = deliveries
-            .into_iter()
-            .filter_map(|(id, delivery)| Some((stream.get_entry(id)?, delivery)));
-        entries.take(self.count).collect()
+        let entries = deliveries.into_iter().filter_map(|(id, delivery)| {
+            let entry = stream.get_entry(id);
+            deleted_ids.extend(entry.is_none().then_some(id));
+            Some((entry?, delivery))
+        });
+        (entries.take(self.count).collect(), deleted_ids)
     }
 
     /// The time after which a pending entry, even one that is not delivered yet, can be idle enough.
@@ -198,10 +202,7 @@ impl<'a> ReadRequest<'a> {
                 .pending_entries
                 .values()
                 .map(|entry| now_ms.saturating_sub(entry.delivery.time_ms));
-            // One that is already idle enough has been deleted.
-            let delays = idle_times
-                .filter(|&idle_ms| idle_ms < min_idle_ms)
-                .map(|idle_ms| min_idle_ms - idle_ms);
+            let delays = idle_times.map(|idle_ms| min_idle_ms.saturating_sub(idle_ms));
             delay_ms = delays.fold(delay_ms, u64::min);
         }
         Ok(Some(delay_ms))
@@ -233,9 +234,8 @@ impl<'a> ReadRequest<'a> {
         let first_id = stream.get_first_id();
         let (mut position, mut deliveries) = (group.position, Vec::new());
         let reply_offset = context.reply.get_offset();
-        for (entry, Delivery { time_ms, count }) in
-            self.find_idle_entries(stream, group, delivery.time_ms)
-        {
+        let (idle_entries, deleted_ids) = self.find_idle_entries(stream, group, delivery.time_ms);
+        for (entry, Delivery { time_ms, count }) in idle_entries {
             deliveries.push((entry.id, Delivery { count: count.wrapping_add(1), ..delivery }));
             let history = [delivery.time_ms.saturating_sub(time_ms), count];
             self.write_delivered_entry(&mut context.reply, entry, history);
@@ -263,6 +263,7 @@ impl<'a> ReadRequest<'a> {
             path.set_position(context, position)?;
         }
         path.deliver_entries(context, consumer, &deliveries)?;
+        path.acknowledge_entries(context, &deleted_ids)?;
         Ok(has_entries)
     }
 

@@ -55,7 +55,7 @@ impl ReferencePolicy {
             match self {
                 Self::Delete if is_pending => pending_groups.push(name.to_vec()),
                 Self::RequireAcknowledgement
-                    if is_pending || group.position.last_delivered_id < id =>
+                    if is_present && (is_pending || group.position.last_delivered_id < id) =>
                 {
                     return Ok(Deletion::Referenced);
                 }

@@ -192,3 +192,57 @@ fn reads_and_rollbacks_restore_the_committed_document() {
         "{waiting_count} reads waited, and {read_count} did not"
     );
 }
+
+/// A flush has only a part of the log, usually without the document itself.
+#[test]
+fn deltas_reduced_without_their_document_give_the_same_result() {
+    let (mut old_count, mut new_count) = (0, 0);
+    for seed in 0..200 {
+        let (random, mut owner) = (&mut ChaCha8Rng::seed_from_u64(seed), TestSlot::new());
+        owner.get_reply(r#"JSON.SET k $ {"a":[1,"b",{"c":2}],"d":{"e":"f"}}"#);
+        let (base, mut reducer, mut output) =
+            (owner.effects.clone(), Reducer::new(false), Vec::new());
+        let emit = &mut |effect: Effect| output.extend_from_slice(effect.encoded);
+        for sequence in 0..60 {
+            let mut choose =
+                |options: &[&'static str]| options[random.random_range(0..options.len())];
+            let path = choose(&["$.a", "$.a[0]", "$.a[1]", "$.a[*].c", "$.d", "$.d.e", "$.d.e"]);
+            let value = choose(&["1", "2", "3", r#""s""#, r#""t""#, "[4,5]", r#"{"c":6,"e":7}"#]);
+            owner.get_reply(&match choose(&[
+                "set", "set", "set", "set", "append", "insert", "delete",
+            ]) {
+                "set" => format!("JSON.SET k {path} {value}"),
+                "append" => format!(r#"JSON.STRAPPEND k {path} "x""#),
+                "insert" => format!("JSON.ARRINSERT k {path} 0 {value}"),
+                _ => format!("JSON.DEL k {path}"),
+            });
+            for effect in decode_effects(&owner.effects) {
+                reducer.push(effect.unwrap(), sequence, emit).unwrap();
+                old_count += 1;
+            }
+        }
+        reducer.finish(emit).unwrap();
+        new_count += decode_effects(&output).count();
+        let mut loaded = TestSlot::new();
+        loaded.table.apply_effects(&[base, output].concat()).unwrap();
+        assert_eq!(loaded.get_text(), owner.get_text(), "seed {seed}");
+    }
+    assert!(new_count < old_count * 3 / 4, "{new_count} of {old_count} deltas remain");
+}
+
+/// Storage compares two computations of each run. This many locations have equal halves of a hash.
+#[test]
+fn reduction_of_many_locations_keeps_exactly_the_last_delta_of_each() {
+    let mut owner = TestSlot::new();
+    owner.get_reply(&format!("JSON.SET k $ [{}0]", "0,".repeat(300_000)));
+    let (mut reducer, mut output) = (Reducer::new(false), Vec::new());
+    let emit = &mut |effect: Effect| output.extend_from_slice(effect.encoded);
+    for sequence in 0..2 {
+        owner.get_reply(&format!("JSON.SET k $[*] {sequence}"));
+        for effect in decode_effects(&owner.effects) {
+            reducer.push(effect.unwrap(), sequence, emit).unwrap();
+        }
+    }
+    reducer.finish(emit).unwrap();
+    assert!(output == owner.effects, "{} bytes instead of {}", output.len(), owner.effects.len());
+}

@@ -1,10 +1,8 @@
 //! DBSIZE and CLUSTER COUNTKEYSINSLOT.
 
-use std::cell::RefCell;
-
 use tercet_commands::CommandResult;
 use tercet_data::MissingNames;
-use tercet_log::{SLOT_COUNT, Slot, SlotRange};
+use tercet_log::{Slot, SlotRange};
 
 use super::traversal::Visit;
 use crate::commands::{Origin, ServerContext};
@@ -52,35 +50,33 @@ impl ServerContext<'_> {
         let (node, arrival) = (self.node, self.session.arrival);
         // A transaction or script may have changes that are in no log yet.
         let uses_cache = self.origin == Origin::Client && slots == SlotRange::ALL;
-        let mut counts = Vec::new();
-        if uses_cache {
-            counts = std::mem::take(&mut *node.key_counts.0.lock());
-            counts.resize(SLOT_COUNT, None);
-        }
-        let counts = RefCell::new(counts);
         let (mut cached_key_count, mut visited_key_count) = (0, 0);
-        let needs_visit = |slot: Slot| {
-            let counts = counts.borrow();
-            let count = counts.get(usize::from(slot)).and_then(Option::as_ref);
-            let count = count.filter(|count| count.is_valid(arrival));
-            count.inspect(|count| cached_key_count += count.key_count).is_none()
+        let skip = |context: &Self, slots: SlotRange, traversal: &mut _| {
+            let (counts, mut key_count) = (node.key_counts.0.read(), 0);
+            let get_count = |slot: Slot| {
+                let count = counts[usize::from(slot)].as_ref().filter(|_| uses_cache);
+                count.filter(|count| count.is_current(arrival)).map(|count| count.key_count)
+            };
+            let skipped_slots = context.try_skip_slots(slots, traversal, |slots| {
+                let mut other_slots = node.slots.empty_slots.iter_others(slots);
+                let unknown_slot = other_slots
+                    .find(|&slot| get_count(slot).inspect(|count| key_count += count).is_none());
+                unknown_slot.unwrap_or(slots.last + 1)
+            });
+            skipped_slots.inspect(|_| cached_key_count += key_count)
         };
         let step = |slot, execution: &mut Execution| match count_slot(execution) {
             Ok(count) => {
                 visited_key_count += count.key_count;
-                if let Some(cached) = counts.borrow_mut().get_mut(usize::from(slot)) {
-                    *cached = Some(count);
+                if uses_cache {
+                    node.key_counts.0.write()[usize::from(slot)] = Some(count);
                 }
                 Visit::NextSlot
             }
             Err(visit) => visit,
         };
         let command = (slots == SlotRange::ALL).then_some(KeyspaceCommand::DbSize);
-        let result =
-            Box::pin(self.visit_slots(command, slots, Access::Read, needs_visit, step)).await;
-        if uses_cache {
-            *node.key_counts.0.lock() = counts.into_inner();
-        }
+        let result = Box::pin(self.visit_slots(command, slots, Access::Read, skip, step)).await;
         result.map(|()| self.reply.write_count(cached_key_count + visited_key_count))
     }
 }

@@ -102,7 +102,8 @@ impl ServerContext<'_> {
         let (keys, pass, matcher) = Default::default();
         let mut listing = Listing { pattern, limit, keys, pass, matcher };
         let step = |slot, execution: &mut Execution| listing.list_batch(slot, execution);
-        Box::pin(self.visit_slots(command, slots, Access::Read, |_| true, step)).await?;
+        Box::pin(self.visit_slots(command, slots, Access::Read, Self::try_skip_empty_slots, step))
+            .await?;
         listing.keys.apply_changes(limit).await;
         self.write_key_array(listing.keys).await;
         Ok(())

@@ -12,7 +12,7 @@ use tercet_log::{SLOT_COUNT, Slot, SlotRange};
 use tercet_resp::{find_slot_tag, hash_slot};
 
 use super::key_matcher::KeyMatcher;
-use super::traversal::{SCAN_BATCH_SIZE, Traversal, Visit, make_read_error, prefetch_slots};
+use super::traversal::{SCAN_BATCH_SIZE, Traversal, Visit, make_read_error};
 use super::{KeyArray, find_pattern_slots, parse_slot};
 use crate::clients::Origin;
 use crate::commands::ServerContext;
@@ -328,8 +328,11 @@ impl ServerContext<'_> {
         traversal: &mut Traversal,
     ) -> CommandResult<ControlFlow<()>> {
         let node = self.node;
-        for slot in prefetch_slots(node, iter_slots_from(call.cursor.slot)) {
-            if self.try_skip_empty_slot(slot, traversal) {
+        let mut slots = iter_slots_from(call.cursor.slot);
+        while let Some(slot) = slots.next() {
+            let later_slots = SlotRange { first: slot, ..SlotRange::ALL };
+            if let Some(empty_slots) = self.try_skip_empty_slots(later_slots, traversal) {
+                slots = iter_slots_from(empty_slots.last + 1);
                 continue;
             }
             while call.cursor.slot <= slot && !self.is_flush_pending(slot) {

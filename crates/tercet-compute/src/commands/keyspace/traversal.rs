@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::ControlFlow;
-use std::task::{Poll, Waker};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::{BoxFuture, try_join_all};
@@ -16,8 +16,9 @@ use crate::commands::script_host::HANDOFF_TIME_LIMIT;
 use crate::commit_dependency::{CommitDependency, Confirmation};
 use crate::execution::{Execution, make_unserved_error};
 use crate::keyspace_calls::{KeyspaceCall, KeyspaceCommand, contains_slot};
+use crate::log_runs::LogRun;
 use crate::node::Node;
-use crate::replication::{ClockReading, read_clocks, read_time};
+use crate::replication::{ClockReading, SlotLog, read_clocks, read_time};
 use crate::residency::{NameRead, Retention};
 use crate::slot_store::SlotStore;
 use crate::slots::{Access, LockedSlot};
@@ -27,6 +28,8 @@ use crate::worker::TimeSlice;
 pub(super) const SCAN_BATCH_SIZE: usize = 512;
 /// Locking a slot costs about as much as examining this many keys.
 const VISIT_COST: usize = 8;
+/// A SCAN with the default COUNT visits fewer slots.
+const TYPICAL_VISIT_COUNT: usize = 12;
 /// In slots. A shorter traversal prefetches nothing.
 const PREFETCH_DISTANCE: Slot = 12;
 /// Writes can make names unknown as fast as they are read. After this many passes over a slot, the
@@ -55,11 +58,14 @@ pub(super) enum Visit {
 pub(super) struct Traversal {
     execution: Execution,
     dependencies: Vec<CommitDependency>,
+    /// The slots whose committed state was read without a visit, from the first to the last of each run.
+    skipped_slots: Vec<(Arc<LogRun>, SlotRange)>,
     time_slice: TimeSlice,
     /// From the start of `time_slice`.
     now: ClockReading,
     /// The work since the clock was last read, in keys.
     untimed_cost: usize,
+    visit_count: usize,
     /// The total wait for names.
     read_time: Duration,
 }
@@ -157,19 +163,6 @@ pub(super) fn make_read_error(slot: Slot, error: &io::Error) -> CommandError {
     Refusal::Interrupted(message.into()).into()
 }
 
-/// Prefetches each slot's table ahead of its visit.
-pub(super) fn prefetch_slots(
-    node: &Node,
-    slots: impl Iterator<Item = Slot>,
-) -> impl Iterator<Item = Slot> {
-    slots.enumerate().map(|(index, slot)| {
-        if index >= PREFETCH_DISTANCE.into() {
-            node.slots.prefetch_slot((slot + PREFETCH_DISTANCE) % SLOT_COUNT as Slot);
-        }
-        slot
-    })
-}
-
 impl ServerContext<'_> {
     pub(super) fn begin_traversal(&mut self) -> Traversal {
         // The enclosing transaction or script may have added keys that it has not logged yet.
@@ -177,10 +170,12 @@ impl ServerContext<'_> {
         let now = read_clocks();
         Traversal {
             execution: self.session.create_execution(now, false),
-            dependencies: Vec::new(),
+            dependencies: Vec::with_capacity(TYPICAL_VISIT_COUNT),
+            skipped_slots: Vec::new(),
             time_slice: TimeSlice::start(),
             now,
             untimed_cost: 0,
+            visit_count: 0,
             read_time: Duration::ZERO,
         }
     }
@@ -192,7 +187,23 @@ impl ServerContext<'_> {
         access: Access,
         mut result: CommandResult,
     ) -> CommandResult {
-        for dependency in traversal.dependencies {
+        let (arrival, start_time) = (self.session.arrival.monotonic, traversal.now.monotonic);
+        let confirmation = Some(Confirmation { arrival, start_time, deadline_offset: None });
+        let create_dependency = |log: &Arc<SlotLog>| CommitDependency {
+            log: log.clone(),
+            lsn: 0,
+            is_write: false,
+            confirmation,
+        };
+        let mut dependencies = traversal.dependencies;
+        for (run, slots) in &traversal.skipped_slots {
+            let logs = run.get_logs(*slots);
+            match create_dependency(&logs[0]).wait_for_commit().await {
+                Ok(()) if run.is_intact() => {}
+                _ => dependencies.extend(logs.iter().map(create_dependency)),
+            }
+        }
+        for dependency in dependencies {
             if let Err(error) = dependency.wait_for_commit().await {
                 result = Err(dependency.describe_failure(self.node, error));
                 if dependency.is_write {
@@ -210,8 +221,7 @@ impl ServerContext<'_> {
         })
     }
 
-    /// Calls `step` on those of `slots` that this node owns and that `needs_visit` selects. A read
-    /// skips the empty ones.
+    /// Calls `step` on those of `slots` that this node owns, with `skip` as in [`Self::visit_each`].
     ///
     /// Fails if the node gains or loses one of `slots` meanwhile. So commands that run on several
     /// nodes at once, and succeed, have covered each slot exactly once. With `command`, it also
@@ -221,7 +231,7 @@ impl ServerContext<'_> {
         command: Option<KeyspaceCommand>,
         slots: SlotRange,
         access: Access,
-        mut needs_visit: impl FnMut(Slot) -> bool,
+        skip: impl FnMut(&Self, SlotRange, &mut Traversal) -> Option<SlotRange>,
         mut step: impl FnMut(Slot, &mut Execution) -> Visit,
     ) -> CommandResult {
         let (node, topology) = (self.node, self.node.controller.get_topology());
@@ -241,10 +251,10 @@ impl ServerContext<'_> {
             result = Box::pin(self.check_peer_calls(call)).await;
         }
         let mut traversal = self.begin_traversal();
-        let selected_slots = owned.ranges.iter().flat_map(|range| range.iter());
-        let selected_slots = prefetch_slots(node, selected_slots.filter(|&slot| needs_visit(slot)));
         if result.is_ok() {
-            result = self.visit_each(selected_slots, access, &mut step, &mut traversal).await;
+            result = self
+                .visit_each(owned.ranges.iter().copied(), access, skip, &mut step, &mut traversal)
+                .await;
         }
         if result.is_ok() && OwnedSlots::collect(node, slots) != owned {
             result = Err(make_move_error());
@@ -264,40 +274,63 @@ impl ServerContext<'_> {
         self.session.finish_wait(WaitReason::Metadata)
     }
 
+    /// `skip` gets the remaining slots of a range, and returns the first of them that need no visit.
     pub(super) async fn visit_each(
         &mut self,
-        slots: impl Iterator<Item = Slot>,
+        ranges: impl Iterator<Item = SlotRange>,
         access: Access,
+        mut skip: impl FnMut(&Self, SlotRange, &mut Traversal) -> Option<SlotRange>,
         step: &mut impl FnMut(Slot, &mut Execution) -> Visit,
         traversal: &mut Traversal,
     ) -> CommandResult {
-        for slot in slots {
-            if !(access == Access::Read && self.try_skip_empty_slot(slot, traversal))
-                && self.visit_slot(slot, access, step, traversal).await?.is_break()
-            {
-                break;
+        for mut slots in ranges {
+            while slots.first <= slots.last {
+                if let Some(skipped_slots) = skip(self, slots, traversal) {
+                    slots.first = skipped_slots.last;
+                } else if self.visit_slot(slots.first, access, step, traversal).await?.is_break() {
+                    return Ok(());
+                }
+                slots.first += 1;
             }
         }
         Ok(())
     }
 
-    /// Returns whether `slot` is known to be empty, under the lease that a visit would need (I6).
-    pub(super) fn try_skip_empty_slot(&self, slot: Slot, traversal: &mut Traversal) -> bool {
-        let (empty_slots, arrival) = (&self.node.slots.empty_slots, self.session.arrival);
-        // The second check ties the bit to this log, if the slot was lost and claimed in between.
-        let log = empty_slots.contains(slot).then(|| self.node.ownership.residency.get_log(slot));
-        let Some(log) = log.flatten().filter(|_| empty_slots.contains(slot)) else { return false };
-        let needs_confirmation = log.needs_confirmation(arrival.monotonic);
-        if log.poll_lease(arrival, Waker::noop()) != Poll::Ready(Ok(())) {
-            return false;
+    /// Returns the first of `slots` that are known to be empty.
+    pub(super) fn try_skip_empty_slots(
+        &self,
+        slots: SlotRange,
+        traversal: &mut Traversal,
+    ) -> Option<SlotRange> {
+        let empty_slots = &self.node.slots.empty_slots;
+        empty_slots.contains(slots.first).then_some(())?;
+        self.try_skip_slots(slots, traversal, |slots| {
+            empty_slots.iter_others(slots).next().unwrap_or(slots.last + 1)
+        })
+    }
+
+    /// Calls `read` with the first of `slots` that share a lease. It reads their committed state in
+    /// order, without their locks, and returns the first slot that it has not read. The result is the
+    /// slots that it has read, if there are any and they have the lease that a visit would need (I6).
+    pub(super) fn try_skip_slots(
+        &self,
+        slots: SlotRange,
+        traversal: &mut Traversal,
+        read: impl FnOnce(SlotRange) -> Slot,
+    ) -> Option<SlotRange> {
+        let (node, first) = (self.node, slots.first);
+        let previous = (traversal.skipped_slots.last_mut())
+            .filter(|(run, old)| old.last < first && run.slots.contains(first) && run.is_intact());
+        let read_run = |run: &LogRun| {
+            let end_slot = read(slots.intersect(run.slots)?);
+            (end_slot > first && run.has_lease(self.session.arrival))
+                .then(|| SlotRange::new(first, end_slot - 1))
+        };
+        if let Some((run, old)) = previous {
+            return read_run(run).inspect(|new| old.last = new.last);
         }
-        if needs_confirmation {
-            let (arrival, start_time) = (arrival.monotonic, traversal.now.monotonic);
-            let confirmation = Some(Confirmation { arrival, start_time, deadline_offset: None });
-            let dependency = CommitDependency { log, lsn: 0, is_write: false, confirmation };
-            traversal.dependencies.push(dependency);
-        }
-        true
+        let run = node.log_runs.find_run(first, |slot| node.ownership.residency.get_log(slot))?;
+        read_run(&run).inspect(|&new| traversal.skipped_slots.push((run, new)))
     }
 
     pub(super) async fn visit_slot(
@@ -310,6 +343,10 @@ impl ServerContext<'_> {
         let is_enclosing_slot = self.execution.get_slot() == Some(slot);
         if self.is_flush_pending(slot) {
             return Ok(ControlFlow::Continue(()));
+        }
+        traversal.visit_count += 1;
+        if traversal.visit_count > PREFETCH_DISTANCE.into() {
+            self.node.slots.prefetch_slot((slot + PREFETCH_DISTANCE) % SLOT_COUNT as Slot);
         }
         // The tickets keep the names that were read until the steps have used them.
         let (mut reads, mut _previous_reads) = (Vec::<NameRead>::new(), Vec::new());

@@ -5,27 +5,42 @@
 //! nothing, and deferred connections get only a share of the loop's time.
 
 use std::task::Context;
-use std::time::Duration;
 
+use rustix::event::epoll::EventFlags;
 use tercet_log::Time;
 use tokio::time::Instant;
 
-use super::{Phase, Queue, Reactor};
+use super::{Entry, Phase, Queue, Reactor};
 use crate::event_loops::take_has_slept;
 use crate::replication::read_time;
 
-/// Records and acknowledgements travel between rounds, and a commit times out after 3 s. A shorter limit
-/// lowers the goodput of pipelines (`journal/load-shedding.md`).
-const MAX_ROUND_DURATION: Duration = Duration::from_millis(200);
+impl Entry {
+    /// Call when an overloaded loop learns that the client has closed the connection.
+    #[cold]
+    pub(super) fn handle_abandonment(&mut self) {
+        // The end of the input is also reported as input.
+        if self.events & (EventFlags::IN | EventFlags::RDHUP) == EventFlags::IN
+            && let Phase::Open(connection) = &mut self.phase
+        {
+            connection.session.report_abandoned_input(self.ready_time);
+            // Closing costs as much as executing. In its turn, it would make the next requests late too.
+            self.is_queued[Queue::Ready as usize] = false;
+        }
+    }
+}
 
 impl Reactor {
     #[inline]
     pub(super) fn start_shedder_round(&mut self) {
         let mut shedder = self.worker.load_shedder.borrow_mut();
-        shedder.start_round(take_has_slept(), self.round_time);
+        let has_slept = take_has_slept();
+        if has_slept {
+            self.collection_time = self.round_time;
+        }
+        shedder.start_round(has_slept, self.round_time);
+        self.is_overloaded = shedder.is_overloaded();
         let client_timeout = shedder.get_client_timeout();
-        match (std::mem::replace(&mut self.is_overloaded, client_timeout.is_some()), client_timeout)
-        {
+        match (std::mem::replace(&mut self.is_shedding, client_timeout.is_some()), client_timeout) {
             (false, Some(client_timeout)) => tracing::warn!(?client_timeout, "shedding load"),
             (true, None) => tracing::info!("stopped shedding load"),
             _ => {}
@@ -39,16 +54,12 @@ impl Reactor {
         context: &mut Context,
         coalescing_deadline: Instant,
     ) {
-        // An event's wait counts from its collection.
+        // Only a collected event shows how long input has waited, or that its client has given up.
         while self.is_overloaded && self.collect_events(context) {}
         // Only requests that have not started can be shed, so all waiting must be theirs.
-        while !self.is_queue_empty(Queue::Woken) {
-            self.serve_queue(Queue::Woken, coalescing_deadline);
-            if !self.is_queue_empty(Queue::Woken)
-                && read_time() >= self.round_time + MAX_ROUND_DURATION
-            {
-                return;
-            }
+        self.serve_queue(Queue::Woken, coalescing_deadline);
+        if !self.is_queue_empty(Queue::Woken) {
+            return;
         }
         self.defer_connections();
         if self.is_queue_empty(Queue::Ready) && self.find_deferred_time().is_some() {
@@ -83,16 +94,20 @@ impl Reactor {
 
     /// Removes the first connections of [`Queue::Ready`], as long as their replies would be late.
     fn defer_connections(&mut self) {
-        while let Some(&index) = self.queues[Queue::Ready as usize].front()
-            && let Some(entry) = self.entries.get_mut(index)
-            && self.worker.load_shedder.borrow().must_defer(entry.ready_time)
-            && let Phase::Open(connection) = &mut entry.phase
-            && connection.session.may_shed()
-        {
+        while let Some(&index) = self.queues[Queue::Ready as usize].front() {
+            let entry = self.entries.get_mut(index);
+            if let Some(entry) = entry.filter(|entry| entry.is_queued[Queue::Ready as usize]) {
+                let Phase::Open(connection) = &mut entry.phase else { return };
+                if !(self.worker.load_shedder.borrow().must_defer(entry.ready_time)
+                    && connection.session.may_shed())
+                {
+                    return;
+                }
+                entry.is_queued[Queue::Ready as usize] = false;
+                self.deferred_connections.push_back((entry.ready_time, index));
+            }
             self.queues[Queue::Ready as usize].pop_front();
             self.prefetched_counts[Queue::Ready as usize] = 0;
-            entry.is_queued[Queue::Ready as usize] = false;
-            self.deferred_connections.push_back((entry.ready_time, index));
         }
     }
 

@@ -29,6 +29,7 @@ struct Model {
     commit_count: usize,
     stalled_slots: BTreeSet<Slot>,
     dropped_nodes: Vec<NodeId>,
+    is_bulk_load: bool,
 }
 
 impl Model {
@@ -62,6 +63,7 @@ impl Model {
             commit_count: 0,
             stalled_slots,
             dropped_nodes: Vec::new(),
+            is_bulk_load: false,
         };
         model.run_for(SECOND, |_| {});
         model
@@ -78,7 +80,11 @@ impl Model {
 
     /// Returns whether the write was admitted.
     fn try_write(&mut self, slot: Slot, payload_length: usize) -> bool {
-        if self.get_capacity(slot) != Capacity::Available || self.stalled_slots.contains(&slot) {
+        let has_capacity = match self.get_capacity(slot) {
+            Capacity::Lagging => !self.is_bulk_load,
+            capacity => capacity == Capacity::Available,
+        };
+        if !has_capacity || self.stalled_slots.contains(&slot) {
             return false;
         }
         let record =
@@ -194,8 +200,17 @@ fn threefold_overload_is_slowed_down_without_timeouts() {
 }
 
 #[test]
-fn bulk_load_slows_down_to_the_slowest_replica() {
+fn other_writes_never_wait_for_the_slowest_replica() {
     let mut model = Model::start(100_000);
+    model.offer_writes(5, 3 * SECOND);
+    model.get_replica(C).bytes_per_step = 10_000;
+    assert_eq!(model.offer_writes(5, 3 * SECOND), 1.0);
+    assert_eq!(model.dropped_nodes, [C]);
+}
+
+#[test]
+fn bulk_load_slows_down_to_the_slowest_replica() {
+    let mut model = Model { is_bulk_load: true, ..Model::start(100_000) };
     model.get_replica(C).bytes_per_step = 40_000;
     model.offer_writes(10, 2 * SECOND);
     let admitted_share = model.offer_writes(10, 5 * SECOND);
@@ -205,7 +220,7 @@ fn bulk_load_slows_down_to_the_slowest_replica() {
 
 #[test]
 fn far_slower_replica_delays_a_bulk_load_for_some_seconds_and_is_then_dropped() {
-    let mut model = Model::start(100_000);
+    let mut model = Model { is_bulk_load: true, ..Model::start(100_000) };
     model.offer_writes(10, 3 * SECOND);
     model.get_replica(C).bytes_per_step = 10_000;
     model.offer_writes(10, 3 * SECOND);
@@ -216,13 +231,13 @@ fn far_slower_replica_delays_a_bulk_load_for_some_seconds_and_is_then_dropped() 
 }
 
 #[test]
-fn writes_wait_neither_for_a_stalled_replica_nor_at_a_low_rate() {
-    let mut model = Model::start(100_000);
+fn bulk_load_waits_neither_for_a_stalled_replica_nor_at_a_low_rate() {
+    let mut model = Model { is_bulk_load: true, ..Model::start(100_000) };
     model.get_replica(C).bytes_per_step = 0;
     assert_eq!(model.offer_writes(2, 3 * SECOND), 1.0);
     assert_eq!(model.dropped_nodes, [C]);
 
-    let mut model = Model::start(100_000);
+    let mut model = Model { is_bulk_load: true, ..Model::start(100_000) };
     model.get_replica(C).bytes_per_step = 1000;
     let mut slots = (0..SLOTS_PER_SET).cycle();
     model.run_for(7 * SECOND, |model| assert!(model.try_write(slots.next().unwrap(), 7000)));

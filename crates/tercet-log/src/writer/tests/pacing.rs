@@ -164,6 +164,37 @@ fn four_concurrent_writes_never_wait() {
 }
 
 #[test]
+fn clients_that_all_wait_for_commits_are_not_paced() {
+    const CLIENT_COUNT: usize = 16;
+    let mut model = Model::new(A);
+    let run_clients = |model: &mut Model| {
+        let (end_time, mut write_count) = (model.now + TICK_INTERVAL, 0);
+        while model.now < end_time {
+            if model.uncommitted.len() < CLIENT_COUNT {
+                model.append_record(write_count % 2, b"x");
+                write_count += 1;
+            }
+            model.advance_time();
+        }
+        model.writer.handle_timeout(model.now);
+        model.send_messages();
+        TICK_INTERVAL * CLIENT_COUNT as u32 / write_count.into()
+    };
+    let mean_latencies = [(); 4].map(|()| run_clients(&mut model));
+    assert!(mean_latencies[3] <= REMOTE_LATENCY * 11 / 10, "{mean_latencies:?}");
+
+    // Independent clients are paced again.
+    let mut count_messages = || {
+        let previous_count = model.replicas[&B].message_count;
+        model.write_records(TICK_INTERVAL.div_duration_f64(WRITE_INTERVAL) as u16 + 100);
+        model.writer.handle_timeout(model.now);
+        model.replicas[&B].message_count - previous_count
+    };
+    let counts = [(); 3].map(|()| count_messages());
+    assert!(MAX_INTERVAL * counts[2] <= TICK_INTERVAL * 11 / 10, "{counts:?}");
+}
+
+#[test]
 fn writes_wait_for_no_more_than_one_fast_commit() {
     let (mut model, latency) = (Model::new(A), MAX_INTERVAL / 4);
     [A, B, C].into_iter().for_each(|node| model.set_latency(node, latency));

@@ -1,11 +1,13 @@
 //! Finds out when a followed table may answer a read (I13).
 //!
-//! After a read arrives, a *probe* asks the slot's owner for a [`ReadIndex`]. The owner treats that as
-//! a read of its own, so the index is as current as its replies. If the table lacks records up to the
+//! After a read arrives, a *probe* asks the slot's owner for a [`ReadIndex`]. It is confirmed like a
+//! read, by the owner or [by this node](tercet_log::lease_holder::ProbeTimes). If the table lacks records up to the
 //! index, a *pull* gets them from a replica's memory. One probe for each owner covers all waiting reads.
 //!
 //! Whatever fails or takes too long only sends reads to the owner. `journal/read-index.md` has the
 //! alternatives.
+
+mod tails;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -14,12 +16,19 @@ use tercet_log::message::{
     IndexAnswer, IndexCodec, IndexProbe, ReadClass, ReadIndex, ReadItem, ReadOperation,
     ReadRequest, ReadResponse, ReadTarget,
 };
-use tercet_log::{Lsn, NodeId, REPLICA_COUNT, Record, Slot, Time};
+use tercet_log::{LogPosition, Lsn, NodeId, REPLICA_COUNT, Record, Slot, Time};
 
+use self::tails::Tails;
 use crate::slot_array::SlotArray;
 
 /// The least time between probes. A read waits for half of it, and each probe costs two packets.
 const PROBE_INTERVAL: Duration = Duration::from_micros(250);
+/// Between the pulls of [`Tails`] whose slots have a probe in flight.
+const PREFETCH_INTERVAL: Duration = Duration::from_micros(500);
+/// From the arrival of an answer that this node must confirm. The owner then confirms the probes of
+/// [`CLOCK_RETRY_DELAY`].
+const CLOCK_CHECK_TIMEOUT: Duration = Duration::from_millis(2);
+const CLOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// Of a probe, and separately of the records up to its index.
 const TIMEOUT: Duration = Duration::from_millis(100);
 const LAGGING_TIMEOUT: Duration = Duration::from_millis(2);
@@ -62,12 +71,20 @@ pub enum Peer {
     Replica(NodeId),
 }
 
-pub trait SlotRoutes {
+/// What the client needs of its node.
+pub trait IndexHost {
     /// `None` if no other node is known to serve `slot`.
     fn find_owner(&self, slot: Slot) -> Option<NodeId>;
 
     /// The nearest comes first.
     fn rank_replicas(&self, slot: Slot) -> [NodeId; REPLICA_COUNT];
+
+    /// Requests a sample of another host's clock from after `now`. Returns false if none is likely.
+    fn request_clock_sample(&mut self, now: Time) -> bool;
+
+    /// Whether the samples show that less than a lease has passed from `start` to `end`. If not, the
+    /// driver calls [`IndexClient::send_requests`] when the sample for `end` arrives.
+    fn is_within_lease(&mut self, start: Time, end: Time) -> bool;
 }
 
 /// The driver opens the connection to a peer with its first message.
@@ -125,11 +142,21 @@ enum Step {
     },
 }
 
+struct Answer {
+    probe_time: Time,
+    receive_time: Time,
+    /// Unless the owner has confirmed the answer.
+    lease_start: Option<Time>,
+    metadata_revision: u64,
+    indexes: Vec<(Slot, Option<ReadIndex>)>,
+}
+
 #[derive(Default)]
 struct Link {
     /// The send time and the slots of each unanswered request.
     requests: VecDeque<(Time, Vec<Slot>)>,
     codec: IndexCodec,
+    probe_time_ms: u64,
     reconnect_time: Time,
 }
 
@@ -139,7 +166,12 @@ pub struct IndexClient<W> {
     slots: SlotArray<SlotState<W>>,
     queued_slots: Vec<Slot>,
     next_probe_time: Time,
+    /// Those that have had no effect yet, oldest first.
+    answers: VecDeque<Answer>,
+    clock_retry_time: Time,
     catch_ups: BTreeMap<Slot, CatchUp>,
+    tails: Tails,
+    next_prefetch_time: Time,
     links: BTreeMap<Peer, Link>,
     last_request_id: u64,
     outputs: VecDeque<IndexOutput<W>>,
@@ -151,7 +183,11 @@ impl<W> Default for IndexClient<W> {
             slots: SlotArray::new(),
             queued_slots: Vec::new(),
             next_probe_time: Time(0),
+            answers: VecDeque::new(),
+            clock_retry_time: Time(0),
             catch_ups: BTreeMap::new(),
+            tails: Tails::default(),
+            next_prefetch_time: Time(0),
             links: BTreeMap::new(),
             last_request_id: 0,
             outputs: VecDeque::new(),
@@ -203,20 +239,27 @@ impl<W> IndexClient<W> {
             Step::Wait { time, .. } => Some(time),
             _ => None,
         });
-        deadlines.map(|time| time + TIMEOUT).chain(wait_times).chain(probe_time).min()
+        let check_time = self.answers.front().map(|first| first.receive_time + CLOCK_CHECK_TIMEOUT);
+        let prefetch_time = match self.iter_prefetches().next() {
+            Some(_) => Some(self.next_prefetch_time),
+            None => self.tails.find_last_deadline(),
+        };
+        let times = [probe_time, check_time, prefetch_time].into_iter().flatten();
+        deadlines.map(|time| time + TIMEOUT).chain(wait_times).chain(times).min()
     }
 
     /// Handles timeouts, and sends what is due. `now` must have been read before any message is sent.
-    pub fn send_requests(&mut self, now: Time, routes: &impl SlotRoutes) {
+    pub fn send_requests(&mut self, now: Time, host: &mut impl IndexHost) {
         let is_overdue = |link: &Link| link.requests.front().is_some_and(|r| r.0 + TIMEOUT <= now);
         let overdue_links = self.links.iter().filter(|(_, link)| is_overdue(link));
         for peer in Vec::from_iter(overdue_links.map(|(&peer, _)| peer)) {
             self.handle_disconnect(now, peer);
         }
+        self.confirm_answers(now, host);
         if now >= self.next_probe_time && !self.queued_slots.is_empty() {
-            self.send_probes(now, routes);
+            self.send_probes(now, host);
         }
-        self.send_pulls(now, routes);
+        self.send_pulls(now, host);
     }
 
     pub fn handle_disconnect(&mut self, now: Time, peer: Peer) {
@@ -231,25 +274,20 @@ impl<W> IndexClient<W> {
 
     pub fn handle_answer(&mut self, now: Time, owner: NodeId, answer: IndexAnswer) {
         let link = self.links.entry(Peer::Owner(owner)).or_default();
-        let request = link.requests.front();
+        let (request, lease_age_ms) = (link.requests.front(), answer.lease_age_ms);
         let indexes = request.and_then(|(_, slots)| link.codec.decode_answer(slots, answer).ok());
         let Some(indexes) = indexes else { return self.handle_disconnect(now, Peer::Owner(owner)) };
         let (probe_time, slots) = link.requests.pop_front().expect("the answer has a probe");
-        let metadata_revision = link.codec.get_metadata_revision();
-        for (slot, index) in slots.into_iter().zip(indexes) {
-            let index = index.map(|index| ProbedIndex { probe_time, index, metadata_revision });
-            match (index, self.catch_ups.get_mut(&slot)) {
-                (None, _) => self.fail_reads(slot, probe_time),
-                (Some(index), None) => self.start_catch_up(now, slot, index),
-                // The answers of two owners can overtake each other.
-                (Some(index), Some(catch_up)) => {
-                    let last_index = catch_up.next_index.unwrap_or(catch_up.index);
-                    if probe_time > last_index.probe_time {
-                        catch_up.next_index = Some(index);
-                    }
-                }
-            }
-        }
+        let find_start = |age_ms: u8| {
+            Time(to_milliseconds(probe_time).saturating_sub(age_ms.into()) * 1_000_000)
+        };
+        self.answers.push_back(Answer {
+            probe_time,
+            receive_time: now,
+            lease_start: lease_age_ms.map(find_start),
+            metadata_revision: link.codec.get_metadata_revision(),
+            indexes: slots.into_iter().zip(indexes).collect(),
+        });
     }
 
     pub fn handle_records(&mut self, now: Time, replica: NodeId, response: ReadResponse) {
@@ -258,24 +296,21 @@ impl<W> IndexClient<W> {
             ReadItem::Records(batch) => Some(batch.decode()),
             _ => None,
         });
-        let records: Result<VecDeque<Record>, _> = batches.flatten().collect();
-        let (Some((_, slots)), Ok(mut records)) = (link.requests.pop_front(), records) else {
+        let records: Result<Vec<Record>, _> = batches.flatten().collect();
+        let (Some((_, slots)), Ok(records)) = (link.requests.pop_front(), records) else {
             return self.handle_disconnect(now, Peer::Replica(replica));
         };
+        records.into_iter().for_each(|record| self.tails.add_record(record));
         for slot in slots {
-            let count = records.iter().take_while(|record| record.header().slot == slot).count();
-            let records = Vec::from_iter(records.drain(..count));
             let Some(CatchUp { index, step, .. }) = self.catch_ups.get_mut(&slot) else { continue };
-            match *step {
-                Step::Wait { .. } if count > 0 => {
-                    *step = Step::Advancing;
-                    self.outputs.push_back(IndexOutput::Advance { slot, index: *index, records });
-                }
+            let Step::Wait { request_id, .. } = *step else { continue };
+            let records = self.tails.take_records(now, slot, index.index.position);
+            if !records.is_empty() {
+                *step = Step::Advancing;
+                self.outputs.push_back(IndexOutput::Advance { slot, index: *index, records });
+            } else if request_id == Some(response.request_id) {
                 // The last records are usually on their way to the replica's disk.
-                Step::Wait { request_id, .. } if request_id == Some(response.request_id) => {
-                    *step = Step::Wait { time: now + PROBE_INTERVAL / 2, request_id: None };
-                }
-                _ => {}
+                *step = Step::Wait { time: now + PROBE_INTERVAL / 2, request_id: None };
             }
         }
     }
@@ -303,7 +338,39 @@ impl<W> IndexClient<W> {
         }
     }
 
-    fn send_probes(&mut self, now: Time, routes: &impl SlotRoutes) {
+    fn confirm_answers(&mut self, now: Time, host: &mut impl IndexHost) {
+        for answer in std::mem::take(&mut self.answers) {
+            if answer.lease_start.is_none_or(|start| host.is_within_lease(start, answer.probe_time))
+            {
+                self.apply_answer(now, answer);
+            } else if now < answer.receive_time + CLOCK_CHECK_TIMEOUT {
+                self.answers.push_back(answer);
+            } else {
+                self.clock_retry_time = now + CLOCK_RETRY_DELAY;
+                answer.indexes.into_iter().for_each(|(slot, _)| self.queue_slot(slot));
+            }
+        }
+    }
+
+    fn apply_answer(&mut self, now: Time, answer: Answer) {
+        let Answer { probe_time, metadata_revision, .. } = answer;
+        for (slot, index) in answer.indexes {
+            let index = index.map(|index| ProbedIndex { probe_time, index, metadata_revision });
+            match (index, self.catch_ups.get_mut(&slot)) {
+                (None, _) => self.fail_reads(slot, probe_time),
+                (Some(index), None) => self.start_catch_up(now, slot, index),
+                // Answers can overtake each other.
+                (Some(index), Some(catch_up)) => {
+                    let last_index = catch_up.next_index.unwrap_or(catch_up.index);
+                    if probe_time > last_index.probe_time {
+                        catch_up.next_index = Some(index);
+                    }
+                }
+            }
+        }
+    }
+
+    fn send_probes(&mut self, now: Time, host: &mut impl IndexHost) {
         self.next_probe_time = now + PROBE_INTERVAL;
         let mut slots = std::mem::take(&mut self.queued_slots);
         slots.sort_unstable();
@@ -315,14 +382,20 @@ impl<W> IndexClient<W> {
             if state.last_arrival >= now {
                 self.queue_slot(slot);
             }
-            match routes.find_owner(slot).filter(|&owner| self.can_send(now, Peer::Owner(owner))) {
+            match host.find_owner(slot).filter(|&owner| self.can_send(now, Peer::Owner(owner))) {
                 Some(owner) => slots_by_owner.entry(owner).or_default().push(slot),
                 None => self.fail_reads(slot, now),
             }
         }
+        let can_check_clock = now >= self.clock_retry_time && host.request_clock_sample(now);
         for (owner, slots) in slots_by_owner {
-            self.outputs.push_back(IndexOutput::Probe(owner, IndexProbe::new(&slots)));
-            self.links.entry(Peer::Owner(owner)).or_default().requests.push_back((now, slots));
+            let (link, time_ms) =
+                (self.links.entry(Peer::Owner(owner)).or_default(), to_milliseconds(now));
+            let step_ms =
+                time_ms.saturating_sub(std::mem::replace(&mut link.probe_time_ms, time_ms));
+            let probe = IndexProbe::new(&slots, step_ms, can_check_clock);
+            self.outputs.push_back(IndexOutput::Probe(owner, probe));
+            link.requests.push_back((now, slots));
         }
     }
 
@@ -333,11 +406,22 @@ impl<W> IndexClient<W> {
         })
     }
 
-    fn send_pulls(&mut self, now: Time, routes: &impl SlotRoutes) {
-        let mut catch_ups = std::mem::take(&mut self.catch_ups);
-        let mut pulls = BTreeMap::<NodeId, Vec<(ReadTarget, Lsn)>>::new();
+    /// The tails whose slots have a probe in flight.
+    fn iter_prefetches(&self) -> impl Iterator<Item = (Slot, LogPosition, Lsn)> {
+        self.tails.iter_starts().filter(|&(slot, ..)| self.slots[slot].probe_time != Time(0))
+    }
+
+    fn send_pulls(&mut self, now: Time, host: &impl IndexHost) {
         let request_id = self.last_request_id + 1;
-        for (&slot, CatchUp { index, start_time, step, .. }) in &mut catch_ups {
+        // For each slot, its position, its first LSN, and the number of the attempt if a read waits.
+        let mut starts = BTreeMap::new();
+        if now >= self.next_prefetch_time {
+            self.tails.drop_idle_tails(now);
+            self.next_prefetch_time = now + PREFETCH_INTERVAL;
+            let prefetches = self.iter_prefetches();
+            starts.extend(prefetches.map(|(slot, position, lsn)| (slot, (position, lsn, None))));
+        }
+        for (&slot, CatchUp { index, start_time, step, .. }) in &mut self.catch_ups {
             match *step {
                 Step::Wait { time, .. } if time <= now => {
                     *step = Step::Advancing;
@@ -347,22 +431,26 @@ impl<W> IndexClient<W> {
                 Step::Pull { next_lsn } => {
                     let attempt =
                         now.duration_since(*start_time).div_duration_f32(PULL_HEDGE_DELAY);
-                    let mut replicas = routes.rank_replicas(slot);
-                    replicas.rotate_left(attempt as usize % REPLICA_COUNT);
-                    let is_usable = |&node: &NodeId| self.can_send(now, Peer::Replica(node));
-                    if let Some(node) = replicas.into_iter().find(is_usable) {
-                        let position = index.index.position;
-                        let (owner_epoch, min_lsn) = (Some(position.epoch), position.lsn);
-                        let target = ReadTarget { slot, owner_epoch, min_lsn };
-                        pulls.entry(node).or_default().push((target, next_lsn));
-                    }
+                    self.tails.open_tail(now, slot, index.index.position);
+                    starts.insert(slot, (index.index.position, next_lsn, Some(attempt as usize)));
                     *step =
                         Step::Wait { time: now + PULL_HEDGE_DELAY, request_id: Some(request_id) };
                 }
                 _ => {}
             }
         }
-        self.catch_ups = catch_ups;
+        let mut pulls = BTreeMap::<NodeId, Vec<(ReadTarget, Lsn)>>::new();
+        for (slot, (position, first_lsn, attempt)) in starts {
+            // A prefetch is worth only the nearest replica.
+            let count = if attempt.is_some() { REPLICA_COUNT } else { 1 };
+            let replicas = host.rank_replicas(slot).into_iter().cycle();
+            let mut replicas = replicas.skip(attempt.unwrap_or(0) % REPLICA_COUNT).take(count);
+            if let Some(node) = replicas.find(|&node| self.can_send(now, Peer::Replica(node))) {
+                let (owner_epoch, min_lsn) = (Some(position.epoch), position.lsn);
+                let target = ReadTarget { slot, owner_epoch, min_lsn };
+                pulls.entry(node).or_default().push((target, first_lsn));
+            }
+        }
         for (storage_node, starts) in pulls {
             self.last_request_id = request_id;
             let slots = starts.iter().map(|(target, _)| target.slot).collect();
@@ -377,7 +465,8 @@ impl<W> IndexClient<W> {
     fn start_catch_up(&mut self, now: Time, slot: Slot, index: ProbedIndex) {
         let catch_up = CatchUp { index, next_index: None, start_time: now, step: Step::Advancing };
         self.catch_ups.insert(slot, catch_up);
-        self.outputs.push_back(IndexOutput::Advance { slot, index, records: Vec::new() });
+        let records = self.tails.take_records(now, slot, index.index.position);
+        self.outputs.push_back(IndexOutput::Advance { slot, index, records });
     }
 
     fn finish_catch_up(&mut self, now: Time, slot: Slot, progress: Progress) {
@@ -412,4 +501,8 @@ impl<W> IndexClient<W> {
         let waiters = state.waiters.extract_if(.., |(arrival, _)| *arrival < probe_time);
         self.outputs.extend(waiters.map(|(_, waiter)| IndexOutput::Wake(waiter)));
     }
+}
+
+fn to_milliseconds(time: Time) -> u64 {
+    time.0 / 1_000_000
 }

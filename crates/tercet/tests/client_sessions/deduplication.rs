@@ -1,0 +1,67 @@
+//! `XADD IDMP` recognizes a repeated request wherever its stream has been meanwhile.
+
+use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, Role, Value, wait_until};
+
+use crate::support::{Client, configure_single_node, drain_owner};
+
+/// Adds an entry with each kind of message ID, and returns their IDs.
+fn send_messages(client: &mut ClusterClient, key: &str, round: usize) -> [Value; 2] {
+    let round = round.to_string();
+    [
+        client.call_until_success(["XADD", key, "IDMP", "shop", &round, "*", "item", "sword"]),
+        client.call_until_success(["XADD", key, "IDMPAUTO", "shop", "*", "round", &round]),
+    ]
+    .map(|id| if id.as_error().is_none() { id } else { panic!("{id:?}") })
+}
+
+fn create_stream(client: &mut ClusterClient, key: &str, padding_bytes: usize) {
+    client.call_until_success(["XADD", key, "*", "padding", &"x".repeat(padding_bytes)]);
+    client.call_until_success(["XCFGSET", key, "IDMP-DURATION", "86400"]);
+}
+
+#[test]
+fn messages_survive_crashes_moves_and_a_restore() {
+    let mut cluster = Cluster::start();
+    let (mut client, mut ids) = (cluster.connect(), Vec::new());
+    create_stream(&mut client, "events", 1);
+    for round in 0..4 {
+        ids.push(send_messages(&mut client, "events", round));
+        match round {
+            0 => cluster.restart(cluster.find_owner("events")),
+            1 => drain_owner(&cluster, "events"),
+            2 => {
+                let storage_nodes = cluster.find_nodes(Role::Storage);
+                storage_nodes.into_iter().for_each(|index| cluster.restart(index));
+                cluster.restart(cluster.find_owner("events"));
+            }
+            _ => {
+                let backup = cluster.directory().join("backup").display().to_string();
+                cluster.run_command(&["backup", &backup]);
+                client.call_until_success(["DEL", "events"]);
+                cluster.run_command(&["restore", &backup]);
+            }
+        }
+        for (round, expected) in ids.iter().enumerate() {
+            assert_eq!(&send_messages(&mut client, "events", round), expected);
+        }
+    }
+    assert_eq!(client.call_until_success(["XLEN", "events"]), 9.into());
+}
+
+#[test]
+fn messages_survive_eviction() {
+    const LIMIT_BYTES: u64 = 2_000_000;
+    let cluster = configure_single_node().env("TERCET_MAX_MEMORY", LIMIT_BYTES).start();
+    let (mut client, mut observer) = (cluster.connect(), Client::connect_to_first(&cluster));
+    let keys = Vec::from_iter((0..100).map(|index| format!("events:{index}")));
+    let ids = Vec::from_iter(keys.iter().map(|key| {
+        create_stream(&mut client, key, 60_000);
+        send_messages(&mut client, key, 0)
+    }));
+    wait_until("eviction", DEFAULT_TIMEOUT, || {
+        observer.read_info_counter("used_memory_dataset") <= LIMIT_BYTES
+    });
+    for (key, expected) in keys.iter().zip(&ids) {
+        assert_eq!(&send_messages(&mut client, key, 0), expected, "{key}");
+    }
+}
