@@ -1,4 +1,4 @@
-# From the repository root: docker build --file deploy/Dockerfile --tag tercet:0.6.0 .
+# From the repository root: docker build --file deploy/Dockerfile --tag tercet:0.7.0 .
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .

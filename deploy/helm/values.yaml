@@ -1,4 +1,4 @@
-# The image that deploy/Dockerfile builds, such as registry.example.com/tercet:0.6.0. Required.
+# The image that deploy/Dockerfile builds, such as registry.example.com/tercet:0.7.0. Required.
 image: ""
 imagePullSecrets: []
 

@@ -16,7 +16,7 @@ use crate::{
 pub const JSON_CLUSTER_VERSION: ClusterVersion = ClusterVersion(6);
 
 /// The first whose nodes know the stream deltas of `XADD IDMP`.
-pub const DEDUPLICATION_CLUSTER_VERSION: ClusterVersion = ClusterVersion(6);
+pub const DEDUPLICATION_CLUSTER_VERSION: ClusterVersion = ClusterVersion(7);
 
 /// Fails if `feature` is too new for a rollback of the cluster's upgrade.
 #[inline]

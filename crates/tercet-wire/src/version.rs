@@ -12,9 +12,9 @@ impl ClusterVersion {
     /// The version of a cluster that has stored none. Lower numbers are protocols of release 0.1.0.
     pub const FIRST: Self = Self(4);
     /// The lowest version that this build can write: `MAX` of the previous release.
-    pub const MIN: Self = Self(5);
+    pub const MIN: Self = Self(6);
     /// The highest version that this build can read and write.
-    pub const MAX: Self = Self(6);
+    pub const MAX: Self = Self(7);
 
     /// Fails if this build cannot run in a cluster of this version.
     pub fn check_support(self) -> Result<(), VersionError> {
