@@ -95,9 +95,7 @@ CI runs 200 seeds of each of its 158 scenarios. Seeds 200 to 3,199 had 85 violat
 ## One reordered pipeline of ioredis 6
 
 In one CI run with a load average over 100, `pipelines_keep_their_order_across_handoffs_and_evacuation` stored the sixth write of a pipeline after its second. The slot had moved seven times, at intervals of 0.6 to 1.2 s, without a takeover.
-28 more runs, three at a time on one core each, did not reproduce it, so **the cause is not proven**. By its source, ioredis 6 sends each redirected command of a pipeline again by itself, as its reply arrives. If the redirects arrive in parts,
-those are unawaited writes, which a second move can swap (C4). The former owner stops forwarding after 0.5 s, which in that run was just when the next move began. Withholding the redirects until the pipeline's end, as for fred, should prevent it,
-but would delay each redirect of a busy connection by up to 150 ms. It was not tried.
+28 more runs did not reproduce it, and the guess was that redirects arriving in parts had been swapped like unawaited writes. That was wrong: [the map lacked the redirect's target](fixes/map-omits-redirect-target.md).
 
 ## Load shedding and an ioredis without a name
 

@@ -17,6 +17,7 @@ use crate::expiry::expire_keys;
 use crate::feed_manager::maintain_feeds;
 use crate::map_reload::{
     announce_handoffs, announce_takeovers, detect_stale_map, follow_peer_maps, lacks_lease,
+    track_listed_owners,
 };
 use crate::node::Node;
 use crate::replica_endpoint::advertise_port;
@@ -60,6 +61,7 @@ pub(crate) fn spawn_tasks(
     spawn_local(node.scan_durations.run_reports(&node.controller));
     spawn_local(announce_takeovers(node));
     spawn_local(announce_handoffs(node));
+    spawn_local(track_listed_owners(node));
     spawn_local(detect_stale_map(node));
     spawn_local(follow_peer_maps(node));
     spawn_local(detect_overdue_removals(node));

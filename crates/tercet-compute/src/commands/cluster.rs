@@ -9,7 +9,9 @@ use tercet_log::{NodeId, SLOT_COUNT, SlotRange};
 use super::keyspace::parse_slot;
 use super::{Origin, ServerContext, parse_integer, parse_keyword, quote_argument};
 use crate::config::split_address;
+use crate::map_reload::find_map_delay;
 use crate::replica_endpoint::{EndpointRole, REPLICATION_OFFSET};
+use crate::replication::read_time;
 use crate::shards::{Shard, collect_shards, format_node_name};
 
 /// Below the shortest default timeout of a client (250 ms).
@@ -49,6 +51,7 @@ fn parse_slot_range(first: &[u8], last: &[u8]) -> CommandResult<SlotRange> {
 
 impl ServerContext<'_> {
     pub(super) async fn write_topology_reply(&mut self, command: ServerCommand) {
+        let arrival = read_time();
         // The two nodes of a handoff redirect before the others learn its end. Some clients ignore
         // the address in MOVED, and would use up their retries on the old map.
         if self.origin == Origin::Client {
@@ -62,14 +65,20 @@ impl ServerContext<'_> {
         let (node, protocol) = (self.node, self.reply.protocol);
         let role = self.session.client.endpoints.role;
         let uses_tls = node.config.tls_key.is_some();
-        let reply = node.topology_replies.get_reply(
-            || node.get_routing_topology(),
-            &node.ownership,
-            uses_tls,
-            command,
-            protocol,
-            role,
-        );
+        let reply = loop {
+            let reply = node.topology_replies.get_reply(
+                || node.get_routing_topology(),
+                &node.ownership,
+                uses_tls,
+                command,
+                protocol,
+                role,
+            );
+            match find_map_delay(node, self.session.client.get_profile(), arrival) {
+                Some(delay) if self.origin == Origin::Client => tokio::time::sleep(delay).await,
+                _ => break reply,
+            }
+        };
         self.reply.write_raw(&reply);
     }
 

@@ -12,7 +12,7 @@ use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::{Mutex, RwLock};
 use tercet_cluster::{ComputeNode, Topology};
 use tercet_log::Time;
-use tercet_pipeline::{BACKLOG_DURATION, ConnectionLoss};
+use tercet_pipeline::{BACKLOG_DURATION, ConnectionLoss, ListedOwners};
 use tokio::time::Instant;
 
 /// What peers have shown a node that hears from no controller.
@@ -41,6 +41,7 @@ pub(crate) struct Continuity {
     /// When a client was last redirected for that reason.
     pub fallback_time: AtomicCell<Time>,
     pub peer_map: PeerMap,
+    pub listed_owners: Mutex<ListedOwners>,
     /// When a failed node's slots last got new owners.
     pub takeover_time: AtomicCell<Option<Time>>,
     /// The current topology, if this node has reported all its handoffs, and the earliest time for

@@ -4,6 +4,7 @@
 //! it. They also talk to this node. `journal/clients-silent-nodes.md` has the measurements.
 
 mod handoffs;
+mod map_hold;
 mod peer_map;
 mod stale_map;
 
@@ -17,6 +18,7 @@ use tercet_resp::{Protocol, ReplyWriter};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::handoffs::{announce_handoffs, make_missed_report};
+pub(crate) use self::map_hold::{find_map_delay, track_listed_owners};
 pub(crate) use self::peer_map::{follow_peer_maps, serve_topology_query};
 pub(crate) use self::stale_map::{
     check_map_request, detect_stale_map, find_fallback_redirect, lacks_lease,

@@ -1,9 +1,11 @@
 //! Makes a library reload its map, and guesses whether it has lost state with it.
 
 mod lost_watch;
+mod map_hold;
 mod redirect_loop;
 mod self_redirect;
 
 pub use self::lost_watch::WatchHistory;
+pub use self::map_hold::ListedOwners;
 pub use self::redirect_loop::RedirectLoop;
 pub use self::self_redirect::*;

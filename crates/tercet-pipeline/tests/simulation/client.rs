@@ -10,7 +10,7 @@ use tercet_log::Time;
 use crate::cluster::{Cluster, NODE_COUNT, NodeIndex, SLOT_COUNT};
 use crate::library::{LETTUCE_6, Notification, RetryRule, Span};
 use crate::request::{Input, Output, Reply, Request, RequestId};
-use crate::scenario::Scenario;
+use crate::scenario::{Safeguard, Scenario};
 use crate::session::Session;
 use crate::workload::Callers;
 
@@ -57,6 +57,8 @@ struct Connection {
     unanswered_requests: VecDeque<Request>,
     close_time: Option<Time>,
     is_used: bool,
+    /// No request is written before this time.
+    handshake_end: Time,
     /// When a busy event loop gets to the input that has arrived.
     read_time: Option<Time>,
 }
@@ -65,9 +67,22 @@ impl Connection {
     fn new(scenario: Scenario, node: NodeIndex, now: Time) -> Self {
         let (inputs, outputs, unanswered_requests) = Default::default();
         let session = Session::new(scenario, node, now);
-        let (close_time, read_time, is_used) = Default::default();
-        Self { session, inputs, outputs, unanswered_requests, close_time, is_used, read_time }
+        let (close_time, read_time, is_used, handshake_end) = Default::default();
+        Self {
+            session,
+            inputs,
+            outputs,
+            unanswered_requests,
+            close_time,
+            is_used,
+            handshake_end,
+            read_time,
+        }
     }
+}
+
+fn draw_handshake_end(scenario: Scenario, cluster: &mut Cluster) -> Option<Time> {
+    (scenario.max_handshake_ms > 0).then(|| cluster.draw_time(scenario.max_handshake_ms))
 }
 
 /// A caller, which is 0 if they share their connections, and a node.
@@ -81,6 +96,8 @@ pub struct Client {
     connections: BTreeMap<ConnectionKey, Connection>,
     owners: Vec<NodeIndex>,
     known_version: u64,
+    /// When the pending request for the map reaches its node.
+    map_request_time: Option<Time>,
     /// It is still in the map, but has closed an idle connection.
     dropped_node: Option<NodeIndex>,
     /// Requests that are sent to a random node at these times.
@@ -104,6 +121,7 @@ impl Client {
                 .collect(),
             owners: (0..SLOT_COUNT).map(|slot| cluster.get_owner(slot)).collect(),
             known_version: 0,
+            map_request_time: None,
             dropped_node: None,
             scattered_retries: VecDeque::new(),
             replays: VecDeque::new(),
@@ -118,6 +136,7 @@ impl Client {
     pub fn advance(&mut self, cluster: &mut Cluster, may_start: bool) {
         let now = cluster.now;
         self.follow_notification(cluster);
+        self.poll_map_request(cluster);
         for key in Vec::from_iter(self.connections.keys().copied()) {
             self.advance_connection(cluster, key);
         }
@@ -177,6 +196,28 @@ impl Client {
                 {
                     connection.close_time.get_or_insert(cluster.now + DISCONNECT_DELAY);
                 }
+            }
+        }
+    }
+
+    fn poll_map_request(&mut self, cluster: &mut Cluster) {
+        let (now, scenario) = (cluster.now, self.scenario);
+        let is_answered = |&mut arrival: &mut Time| {
+            now >= arrival
+                && (cluster.listed_owners.find_delay(&scenario.profile, arrival, now).is_none()
+                    || scenario.removed_safeguard == Some(Safeguard::MapHold))
+        };
+        if self.map_request_time.take_if(is_answered).is_none() {
+            return;
+        }
+        self.reload_map(cluster);
+        let dropped_connections = self.connections.extract_if(.., |(_, node), connection| {
+            !self.owners.contains(node)
+                && (now < connection.handshake_end || connection.unanswered_requests.is_empty())
+        });
+        for (_, connection) in Vec::from_iter(dropped_connections) {
+            for request in connection.unanswered_requests {
+                self.handle_reply(cluster, request, Reply::Closed);
             }
         }
     }
@@ -307,17 +348,21 @@ impl Client {
     /// `gap` precedes the request, or if `is_fragmented`, its last bytes.
     fn send_request(
         &mut self,
-        cluster: &Cluster,
+        cluster: &mut Cluster,
         node: NodeIndex,
         request: Request,
         gap: Duration,
         is_fragmented: bool,
     ) {
         let (now, key) = (cluster.now, (self.scenario.library.find_pool(request.caller), node));
-        let connect = || Connection::new(self.scenario, node, now);
+        let connect = || Connection {
+            handshake_end: draw_handshake_end(self.scenario, cluster).unwrap_or(now),
+            ..Connection::new(self.scenario, node, now)
+        };
         let connection = self.connections.entry(key).or_insert_with(connect);
         connection.is_used = true;
-        let previous_arrival = connection.inputs.back().map_or(now, |entry| entry.0);
+        let previous_arrival =
+            connection.inputs.back().map_or(connection.handshake_end, |entry| entry.0);
         if is_fragmented {
             cluster.record_event("partial request");
             connection.inputs.push_back((previous_arrival.max(now + LATENCY), Input::Fragment));
@@ -339,6 +384,9 @@ impl Client {
         redirect.inspect(|&(slot, node)| self.owners[usize::from(slot)] = node);
         if redirect.is_some() && self.dropped_node.is_some() {
             self.reload_map(cluster);
+        }
+        if redirect.is_some() && self.map_request_time.is_none() {
+            self.map_request_time = draw_handshake_end(self.scenario, cluster);
         }
         // Lettuce's adaptive refresh has a rate limit.
         let is_self_redirect = redirect.is_some_and(|(slot, node)| cluster.get_owner(slot) != node);

@@ -10,7 +10,9 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use tercet_commands::Refusal;
 use tercet_log::{NodeId, Slot, Time};
-use tercet_pipeline::{BACKLOG_DURATION, ConnectionLoss, Handoff, IntermediarySlots, SlotObstacle};
+use tercet_pipeline::{
+    BACKLOG_DURATION, ConnectionLoss, Handoff, IntermediarySlots, ListedOwners, SlotObstacle,
+};
 
 use crate::library::RetryRule;
 use crate::request::{Command, Reply, Request, RequestId, View};
@@ -48,6 +50,8 @@ pub enum Fault {
     Crash,
     /// A node does nothing for some seconds, and is deposed. It keeps its connections.
     Pause,
+    /// A node hands all its slots off, and keeps running.
+    Drain,
     /// A node gets SIGTERM.
     Stop,
 }
@@ -135,6 +139,7 @@ pub struct Cluster {
     pub is_overloaded: bool,
     pub topology_version: u64,
     pub topology_time: Time,
+    pub listed_owners: ListedOwners,
     /// The latest version that is due to a takeover.
     pub takeover_version: u64,
     /// Until then, each node may find requests that have waited in a pause.
@@ -190,6 +195,7 @@ impl Cluster {
             is_overloaded: false,
             topology_version: 0,
             topology_time: Time(0),
+            listed_owners: ListedOwners::default(),
             takeover_version: 0,
             backlog_ends: [Time(0); NODE_COUNT],
             unguarded_transactions: Vec::new(),
@@ -275,7 +281,8 @@ impl Cluster {
         if self.is_known_issue(fault) {
             return;
         }
-        let is_node_wide = self.generator.random_bool(0.5) || node_fault.is_some();
+        let is_node_wide =
+            self.generator.random_bool(0.5) || node_fault.is_some() || fault == Fault::Drain;
         self.add_trace(|| {
             format!("{fault:?} of node {owner}, slot {first_slot}, all: {is_node_wide}")
         });
@@ -284,12 +291,12 @@ impl Cluster {
             self.connection_losses[owner] = Some(ConnectionLoss::Restart(now + RESTART_DURATION));
         }
         let fault = match fault {
-            Fault::Stop => Fault::Handoff,
+            Fault::Drain | Fault::Stop => Fault::Handoff,
             fault => fault,
         };
         let is_short = self.generator.random_bool(0.5);
         let end = self.draw_time(match fault {
-            Fault::Handoff | Fault::Stop | Fault::Crash => 0,
+            Fault::Handoff | Fault::Drain | Fault::Stop | Fault::Crash => 0,
             Fault::Takeover | Fault::Pause | Fault::Eviction | Fault::LongScript => 600,
             Fault::StorageOutage if is_short => 700,
             Fault::StorageOutage => 2500,
@@ -378,6 +385,16 @@ impl Cluster {
                 slot.outage_end.set(Some(self.now));
             }
         }
+        if self.fault_time == self.now {
+            self.record_owners();
+        }
+    }
+
+    fn record_owners(&mut self) {
+        let owners = self.slots.iter().map(|slot| NodeId(slot.owner as u32)).collect();
+        let failed_node = (0..NODE_COUNT).find(|&node| self.has_failed(node));
+        let is_up = |node: NodeId| failed_node != Some(node.0 as NodeIndex);
+        self.listed_owners.record_owners(owners, is_up, self.now);
     }
 
     fn advance_node_fault(&mut self, node: NodeIndex, fault: NodeFault) -> Option<NodeFault> {

@@ -60,6 +60,12 @@ fn make_idle_scenario(library: Library, connects_lazily: bool) -> Scenario {
     Scenario { is_idle: true, connects_lazily, caller_count: 1, max_gap_ms: 5, ..scenario }
 }
 
+/// A node can lose its slots again while the client follows a redirect to it.
+fn make_consecutive_drain_scenario(library: Library) -> Scenario {
+    let scenario = make_scenario(library, PlainPipelines, &[Drain]);
+    Scenario { max_handshake_ms: 200, caller_count: 1, max_gap_ms: 0, ..scenario }
+}
+
 fn list_scenarios(library: Library) -> Vec<Scenario> {
     let mut fault_lists = vec![PAUSES, &[Stop]];
     // These repeat a write after a closed connection, and have no retry window.
@@ -169,6 +175,18 @@ fn first_writes_of_an_idle_client_keep_their_order_long_after_a_crash() {
         let coverage = make_idle_scenario(library, connects_lazily).assert_no_violation();
         assert!(coverage.contains("held write") && coverage.contains("retry window"));
         assert_eq!(coverage.contains("scatter report"), connects_lazily);
+    }
+}
+
+#[test]
+fn consecutive_drains_reorder_no_pipeline_of_ioredis() {
+    for library in [IOREDIS_COMMANDS, IOREDIS_5_COMMANDS] {
+        let scenario = make_consecutive_drain_scenario(library);
+        Scenario { allows_errors: false, ..scenario }.assert_no_violation();
+        expect_reordered_request(Scenario {
+            removed_safeguard: Some(Safeguard::MapHold),
+            ..scenario
+        });
     }
 }
 

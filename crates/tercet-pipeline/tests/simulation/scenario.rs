@@ -44,6 +44,7 @@ pub enum Safeguard {
     HeldRedirects,
     ScatterReports,
     Intermediaries,
+    MapHold,
 }
 
 #[derive(Clone, Copy)]
@@ -61,6 +62,9 @@ pub struct Scenario {
     pub is_idle: bool,
     /// Such callers open their connections to the surviving nodes only on first use.
     pub connects_lazily: bool,
+    /// If not 0, a new connection's handshake and a reload of the map take up to this long each. A redirect
+    /// then starts a reload, which closes the connections that are still opening to nodes without slots.
+    pub max_handshake_ms: u64,
     /// Between two requests of a pipeline. One inside a request can be five times as long.
     pub max_gap_ms: u64,
     /// After this time the client closes its connection to a silent node.
@@ -87,6 +91,7 @@ impl Scenario {
             max_delay_ms: 120,
             is_idle: false,
             connects_lazily: false,
+            max_handshake_ms: 0,
             max_gap_ms: 40,
             client_timeout: None,
             // Other libraries may share a connection, so their messages are published in any case.
