@@ -4,9 +4,11 @@
 //! operation: u8 | location: packed array of strings and integers | operands: packed values
 //! ```
 
+use std::collections::BTreeMap;
+
 use smallvec::SmallVec;
 
-use crate::packed::{self, Kind};
+use crate::packed::{self, Header, Kind};
 use crate::{Collection, JsonError, Location, MAX_DEPTH, MAX_DOCUMENT_BYTES, Result, Step, Value};
 
 const REPLACE: u8 = 1;
@@ -17,6 +19,9 @@ const APPEND_STRING: u8 = 5;
 
 /// Bounds the log record of one command, which repeats a location for each match.
 const MAX_LIST_BYTES: usize = 2 * MAX_DOCUMENT_BYTES;
+
+/// The longest header of a string, array or object within the limit of a document.
+const MAX_HEADER_BYTES: usize = 5;
 
 /// For a delta's offset, the header of its effect and its undo record.
 const DELTA_OVERHEAD_BYTES: usize = 48;
@@ -176,6 +181,8 @@ pub struct DeltaList {
     end_offsets: SmallVec<[usize; 2]>,
     /// The document's packed length after the deltas, ignoring changes of headers' lengths.
     document_length: usize,
+    /// An upper bound of what `document_length` ignores.
+    header_growth: usize,
     max_bytes: usize,
 }
 
@@ -187,6 +194,7 @@ impl DeltaList {
             bytes: Vec::new(),
             end_offsets: SmallVec::new(),
             document_length,
+            header_growth: 0,
             max_bytes: usize::MAX,
         }
     }
@@ -198,6 +206,54 @@ impl DeltaList {
 
     pub fn is_empty(&self) -> bool {
         self.end_offsets.is_empty()
+    }
+
+    /// Completes the check of the document's size, since [`Self::push`] ignores headers. A `root` that
+    /// an earlier release let exceed the limit may shrink.
+    pub fn check_result(self, root: Value) -> Result<Self> {
+        let is_too_large = self.document_length + self.header_growth > MAX_DOCUMENT_BYTES
+            && self.measure_result(root) > MAX_DOCUMENT_BYTES.max(root.packed_length());
+        if is_too_large { Err(JsonError::TooLarge) } else { Ok(self) }
+    }
+
+    /// Returns the packed length of `root` after the deltas, with the elements that they remove.
+    fn measure_result(&self, root: Value) -> usize {
+        let find_value = |location: Location| {
+            (location.iter_steps())
+                .try_fold(root, |parent, step| parent.as_collection()?.get(step))
+                .expect("the deltas were derived from root")
+        };
+        // By location, how much the contents of its string, array or object grow.
+        let mut growths = BTreeMap::<Location, isize>::new();
+        for Delta { location, operation, payload } in self.iter().filter_map(Delta::decode) {
+            let (location, removed_length) = match operation {
+                Operation::Replace(_) => match location.split_last() {
+                    Some((parent, _)) => (parent, find_value(location).packed_length()),
+                    None => return payload.len(),
+                },
+                Operation::RemoveMember { name } => {
+                    let value = find_value(location)
+                        .as_collection()
+                        .and_then(|members| members.get(Step::Name(name)));
+                    (
+                        location,
+                        Value::String(name).packed_length() + value.map_or(0, Value::packed_length),
+                    )
+                }
+                _ => (location, 0),
+            };
+            *growths.entry(location).or_default() +=
+                payload.len() as isize - removed_length as isize;
+        }
+        // Descendants follow their ancestors.
+        while let Some((location, growth)) = growths.pop_last() {
+            let old = find_value(location).to_header();
+            let length =
+                Header::new(old.kind, old.argument.strict_add_signed(growth as i64)).value_length();
+            let Some((parent, _)) = location.split_last() else { return length };
+            *growths.entry(parent).or_default() += length as isize - old.value_length() as isize;
+        }
+        root.packed_length()
     }
 
     /// The encoding of each delta.
@@ -227,12 +283,16 @@ impl DeltaList {
             Operation::AppendString(text) => (APPEND_STRING, Some(Value::String(text)), 0),
         };
         if let Some(value) = inserted {
-            if location.iter_steps().count() + depth + value.measure_depth() > MAX_DEPTH {
+            let step_count = location.iter_steps().count();
+            // The headers of the location's value, of its ancestors and of a new name.
+            self.header_growth += (step_count + 2) * MAX_HEADER_BYTES;
+            if step_count + depth + value.measure_depth() > MAX_DEPTH {
                 return Err(JsonError::TooDeep);
             }
             let growth = match operation {
                 Operation::AddMember { name, .. } => name.len() + value.packed_length(),
                 Operation::Splice { elements, .. } => elements.content_length(),
+                Operation::AppendString(text) => text.len(),
                 _ => value.packed_length(),
             };
             self.document_length += growth;

@@ -18,6 +18,10 @@ impl PackedValue {
     pub fn parse(text: &[u8]) -> crate::Result<Self> {
         let mut packer = Packer::new(text.len());
         packer.append_text(text)?;
+        // The packer's own check precedes the headers.
+        if packer.output.len() > MAX_DOCUMENT_BYTES {
+            return Err(JsonError::TooLarge);
+        }
         Ok(Self(packer.output))
     }
 

@@ -113,7 +113,7 @@ impl<'a> Value<'a> {
     }
 
     #[inline]
-    fn to_header(self) -> Header {
+    pub(crate) fn to_header(self) -> Header {
         match self {
             Self::Null => Header::new(Kind::Literal, 0),
             Self::Boolean(is_true) => Header::new(Kind::Literal, 1 + u64::from(is_true)),

@@ -66,7 +66,7 @@ impl<'a> Assignment<'a> {
             (true, Mode::SetIfPresent) | (false, Mode::SetIfAbsent) => return Ok(None),
             (true, _) => {
                 self.add_members(root, budget, &mut deltas)?;
-                return Ok((!deltas.is_empty()).then_some(deltas));
+                return Ok(Some(deltas.check_result(root)?).filter(|deltas| !deltas.is_empty()));
             }
             (false, _) => {}
         }
@@ -77,7 +77,7 @@ impl<'a> Assignment<'a> {
                 _ => deltas.replace_value(location, old, value)?,
             }
         }
-        Ok(Some(deltas))
+        Ok(Some(deltas.check_result(root)?))
     }
 
     fn add_members(

@@ -56,7 +56,7 @@ trait Update: Sized {
             }
             let legacy_path = path.is_legacy().then_some(path_text);
             self.write_reply(&matches, &mut Output { reply, budget, legacy_path, is_native })?;
-            Ok(deltas)
+            Ok(deltas.check_result(root)?)
         })?;
         apply_deltas(context, arguments[1], &deltas, event)
     }

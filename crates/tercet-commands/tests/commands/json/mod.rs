@@ -124,6 +124,40 @@ fn write_beyond_a_limit_changes_nothing() {
 }
 
 #[test]
+fn size_limit_counts_every_header() {
+    const MAX_BYTES: usize = 64 << 20;
+    let mut slot = TestSlot::new();
+    let (short, long) = ("x".repeat(20), "x".repeat(250));
+    let document =
+        format!(r#"{{"o":[{{}},{{"s":"{short}"}}],"a":[["{short}"],["{long}"]],"n":23,"p":"@"}}"#);
+    for command in [
+        r#"JSON.SET k $.o[*][""] 0"#,
+        r#"JSON.STRAPPEND k $.o[1].s "four""#,
+        "JSON.ARRAPPEND k $.a[*] 1 2 3 4",
+        "JSON.NUMINCRBY k $.n 1",
+        r#"JSON.MERGE k $ {"n":1000,"m":{"name":1}}"#,
+        r#"JSON.MSET other $ 1 k $.o[1].t 1"#,
+    ] {
+        let small_document = document.replace('@', &"x".repeat(1 << 16));
+        slot.assert_reply(&format!("JSON.SET k $ {small_document}"), "+OK");
+        slot.get_reply(command);
+        let text = slot.get_reply("JSON.GET k");
+        let result = tercet_data::json::PackedValue::parse(text.as_bytes().unwrap()).unwrap();
+        // The headers of the root and of the padding each grow by one byte.
+        let max_padding = (1 << 16) + MAX_BYTES - result.as_bytes().len() - 2;
+        for (padding, is_refused) in [(max_padding, false), (max_padding + 1, true)] {
+            let document = document.replace('@', &"x".repeat(padding));
+            slot.assert_reply(&format!("JSON.SET k $ {document}"), "+OK");
+            if is_refused {
+                slot.assert_refused(command, "would exceed 64 MiB");
+            } else {
+                assert_eq!(slot.get_reply(command).as_error(), None, "{command}");
+            }
+        }
+    }
+}
+
+#[test]
 fn cluster_version_5_stores_no_document() {
     let mut slot = TestSlot::new();
     slot.assert_reply("JSON.SET k $ 1", "+OK");
