@@ -36,6 +36,10 @@ fn find_hash_tag(key: &[u8]) -> Option<&[u8]> {
     Some(&rest[..rest.iter().position(|&byte| byte == b'}')?]).filter(|tag| !tag.is_empty())
 }
 
+fn get_tag_slot(tag: &[u8]) -> Slot {
+    hash_slot(&[b"{", tag, b"}"].concat())
+}
+
 impl KeyFilter {
     pub fn selects_all(&self) -> bool {
         self.key.is_empty() && self.hash_tag.is_empty()
@@ -43,6 +47,14 @@ impl KeyFilter {
 
     pub fn selects_key(&self, key: &[u8]) -> bool {
         self.selects_all() || self.find_matches(key).next().is_some()
+    }
+
+    pub fn iter_keys(&self, slot: Slot) -> impl Iterator<Item = &[u8]> {
+        self.key.iter().map(|key| key.as_bytes()).filter(move |key| hash_slot(key) == slot)
+    }
+
+    pub fn iter_hash_tags(&self, slot: Slot) -> impl Iterator<Item = &[u8]> {
+        self.hash_tag.iter().map(|tag| tag.as_bytes()).filter(move |tag| get_tag_slot(tag) == slot)
     }
 
     /// Returns each flag with its value.
@@ -71,8 +83,7 @@ impl KeyFilter {
         if self.selects_all() {
             return (0..SLOT_COUNT).collect();
         }
-        let tags =
-            self.hash_tag.iter().map(|tag| hash_slot(&[b"{", tag.as_bytes(), b"}"].concat()));
+        let tags = self.hash_tag.iter().map(|tag| get_tag_slot(tag.as_bytes()));
         self.key.iter().map(|key| hash_slot(key.as_bytes())).chain(tags).collect()
     }
 }

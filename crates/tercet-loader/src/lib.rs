@@ -7,6 +7,7 @@ mod batch;
 mod clock;
 mod cluster_client;
 mod connection;
+mod document_commands;
 mod guard;
 mod listing;
 mod loader;
@@ -28,11 +29,11 @@ pub use cluster_client::{
 pub use connection::{ClientArgs, Connection, Connector, Stream};
 pub use loader::{Loader, LoaderConfig};
 pub use parts::{PartArgs, parse_slots};
-pub use pipeline::Pipeline;
+pub use pipeline::{Pipeline, is_large_value};
 pub use queue::{BATCH_BYTES, WriteQueue};
 pub use replacement::ReplacementWriter;
 pub use stop_signals::StopSignals;
-pub use stream_commands::{format_stream_id, is_large_stream};
+pub use stream_commands::format_stream_id;
 pub use writer::{UnconfirmedKeys, format_export_marker_key, is_marker};
 
 /// Quotes untrusted bytes for a message.

@@ -3,14 +3,20 @@
 use tercet_rdb::{Dialect, RdbValue, ValueFormat};
 use tercet_resp::{DoubleBuffer, Protocol, ReplyWriter, encode_request};
 
-use crate::is_large_stream;
+use crate::document_commands::MAX_TEXT_RATIO;
+use crate::stream_commands::estimate_payload_bytes;
 
-/// A larger collection is written in parts, so that no request exceeds the server's limit or
+/// A larger value is written in parts, so that no request exceeds the server's limit or
 /// holds its slot for long. A server executes a part of many small elements off its event loops.
 const PART_BYTES: usize = 2 << 20;
 /// RESTORE always runs on an event loop.
 const MAX_RESTORE_BYTES: usize = 256 << 10;
+/// For a string, a stream or a document. A node of 1 GiB accepts three times as much.
+const MAX_UNDIVIDED_BYTES: usize = 8 << 20;
 const ELEMENT_OVERHEAD_BYTES: usize = 16;
+/// An incomplete string, stream or document expires this much later, since its remaining commands
+/// need the key.
+const DEADLINE_MARGIN_MS: u64 = 24 * 3_600_000;
 
 pub struct Pipeline {
     pub slot: u16,
@@ -19,18 +25,19 @@ pub struct Pipeline {
     end_offsets: Vec<usize>,
     /// The indexes of the commands that set a deadline of what the previous command wrote.
     deadline_indexes: Vec<usize>,
-    part_bytes: usize,
+    pub(crate) part_bytes: usize,
     /// `None` for Tercet.
     format: Option<ValueFormat>,
 }
 
-/// Returns how many of the leading elements, given by their lengths, make one part.
+/// Returns how many of the leading elements, given by their lengths, make one part. An element
+/// that exceeds a part is alone, since it can be as large as the server's limit.
 fn count_part_elements(lengths: impl Iterator<Item = usize>, max_part_bytes: usize) -> usize {
     let mut part_bytes = 0;
     let has_space = |length: &usize| {
         let preceding_bytes = part_bytes;
         part_bytes += length + ELEMENT_OVERHEAD_BYTES;
-        preceding_bytes < max_part_bytes
+        preceding_bytes == 0 || preceding_bytes < max_part_bytes && *length <= max_part_bytes
     };
     lengths.take_while(has_space).count()
 }
@@ -49,6 +56,17 @@ fn is_large_collection(value: &RdbValue) -> bool {
         }
         RdbValue::String(_) | RdbValue::Stream(_) | RdbValue::Json(_) => false,
     }
+}
+
+/// Whether [`Pipeline::add_replacement`] writes `value` to Tercet in parts.
+pub fn is_large_value(value: &RdbValue) -> bool {
+    let max_payload_bytes = match value {
+        RdbValue::String(bytes) => bytes.len(),
+        RdbValue::Stream(stream) => estimate_payload_bytes(stream),
+        RdbValue::Json(document) => document.as_bytes().len() * MAX_TEXT_RATIO,
+        _ => return is_large_collection(value),
+    };
+    max_payload_bytes > MAX_UNDIVIDED_BYTES
 }
 
 impl Pipeline {
@@ -124,21 +142,44 @@ impl Pipeline {
     pub fn add_replacement(&mut self, key: &[u8], value: &RdbValue, deadline_ms: Option<u64>) {
         let mut buffer = itoa::Buffer::new();
         let deadline = buffer.format(deadline_ms.unwrap_or(0)).as_bytes();
-        if let RdbValue::String(value) = value {
+        if is_large_collection(value) || self.format.is_none() && is_large_value(value) {
+            self.add_parts(key, value, deadline_ms);
+        } else if let RdbValue::String(value) = value {
             let arguments = [b"SET", key, value, b"PXAT", deadline];
             self.add_command(&arguments[..if deadline_ms.is_some() { 5 } else { 3 }]);
-        } else if is_large_collection(value) {
-            self.add_command(&[b"DEL", key]);
-            self.add_elements(key, value, deadline_ms);
-        } else if let RdbValue::Stream(stream) = value
-            && self.format.is_none()
-            && is_large_stream(stream)
-        {
-            self.add_command(&[b"DEL", key]);
-            self.add_stream(key, stream, deadline_ms);
         } else {
             let payload = value.encode_payload(self.format.unwrap_or(Dialect::Redis.into()));
             self.add_command(&[b"RESTORE", key, deadline, &payload, b"REPLACE", b"ABSTTL"]);
+        }
+    }
+
+    fn add_parts(&mut self, key: &[u8], value: &RdbValue, deadline_ms: Option<u64>) {
+        let interim_deadline_ms = deadline_ms
+            .map(|time_ms| time_ms.saturating_add(DEADLINE_MARGIN_MS).min(i64::MAX as u64));
+        self.add_command(&[b"DEL", key]);
+        match value {
+            RdbValue::String(bytes) => self.add_string(key, bytes, interim_deadline_ms),
+            RdbValue::Stream(stream) => self.add_stream(key, stream, interim_deadline_ms),
+            RdbValue::Json(root) => self.add_document(key, root.as_value(), interim_deadline_ms),
+            _ => return self.add_elements(key, value, deadline_ms),
+        }
+        self.add_deadline(b"PEXPIREAT", key, deadline_ms, &[]);
+    }
+
+    fn add_string(&mut self, key: &[u8], bytes: &[u8], interim_deadline_ms: Option<u64>) {
+        let mut buffer = itoa::Buffer::new();
+        // The server then allocates the string once. Growing it would need twice its memory.
+        self.add_command(&[b"SETRANGE", key, buffer.format(bytes.len() - 1).as_bytes(), &[0]]);
+        self.add_deadline(b"PEXPIREAT", key, interim_deadline_ms, &[]);
+        for (offset, part) in (0..).step_by(self.part_bytes).zip(bytes.chunks(self.part_bytes)) {
+            if part.iter().any(|&byte| byte != 0) {
+                self.add_command(&[
+                    b"SETRANGE",
+                    key,
+                    buffer.format::<usize>(offset).as_bytes(),
+                    part,
+                ]);
+            }
         }
     }
 
@@ -218,3 +259,6 @@ impl Pipeline {
         count
     }
 }
+
+#[cfg(test)]
+mod tests;

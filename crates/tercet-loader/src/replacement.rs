@@ -25,6 +25,12 @@ impl<'a> ReplacementWriter<'a> {
         self.batch_commands(key);
     }
 
+    /// See [`Pipeline::add_elements`].
+    pub fn extend_key(&mut self, key: &[u8], value: &RdbValue, deadline_ms: Option<u64>) {
+        self.commands.add_elements(key, value, deadline_ms);
+        self.batch_commands(key);
+    }
+
     pub fn delete_key(&mut self, key: &[u8]) {
         self.commands.add_command(&[b"UNLINK", key]);
         self.batch_commands(key);

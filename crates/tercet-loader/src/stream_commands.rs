@@ -3,15 +3,11 @@
 use std::collections::BTreeSet;
 
 use tercet_data::stream::{DeduplicationLimits, Stream, StreamId};
-use tercet_resp::Limits;
 
 use crate::Pipeline;
 
-/// An incomplete stream expires this much later, since its remaining commands need the key.
-const DEADLINE_MARGIN_MS: u64 = 24 * 3_600_000;
-
-/// Returns whether an upper bound of the size of the stream's payload exceeds the limit of an argument.
-pub fn is_large_stream(stream: &Stream) -> bool {
+/// Returns an upper bound.
+pub(crate) fn estimate_payload_bytes(stream: &Stream) -> usize {
     const FIELD_OVERHEAD_BYTES: usize = 20;
     const RECORD_OVERHEAD_BYTES: usize = 100;
     let measure_field =
@@ -28,7 +24,7 @@ pub fn is_large_stream(stream: &Stream) -> bool {
         .chain(producers)
         .map(|bytes: usize| bytes + RECORD_OVERHEAD_BYTES)
         .sum();
-    size_bytes + RECORD_OVERHEAD_BYTES > Limits::DEFAULT.max_argument_bytes
+    size_bytes + RECORD_OVERHEAD_BYTES
 }
 
 pub fn format_stream_id(id: StreamId) -> String {
@@ -36,10 +32,14 @@ pub fn format_stream_id(id: StreamId) -> String {
 }
 
 impl Pipeline {
-    /// Adds commands that create `key` in Tercet. The consumers' idle times restart.
-    pub(crate) fn add_stream(&mut self, key: &[u8], stream: &Stream, deadline_ms: Option<u64>) {
-        let interim_deadline_ms = deadline_ms
-            .map(|time_ms| time_ms.saturating_add(DEADLINE_MARGIN_MS).min(i64::MAX as u64));
+    /// Adds commands that create `key` in Tercet, with the deadline `interim_deadline_ms`. The
+    /// consumers' idle times restart.
+    pub(crate) fn add_stream(
+        &mut self,
+        key: &[u8],
+        stream: &Stream,
+        interim_deadline_ms: Option<u64>,
+    ) {
         // XCLAIM creates a pending entry only for an entry that exists.
         let pending_ids =
             stream.get_groups().values().flat_map(|group| group.pending_entries.keys().copied());
@@ -116,6 +116,5 @@ impl Pipeline {
                 }
             }
         }
-        self.add_deadline(b"PEXPIREAT", key, deadline_ms, &[]);
     }
 }

@@ -20,15 +20,16 @@ use tercet_resp::{Value, find_slot_tag, hash_slot};
 
 use crate::batch::Batch;
 use crate::guard::Guard;
-use crate::queue::{WritePermit, WriteQueue};
+use crate::queue::{BATCH_BYTES, WritePermit, WriteQueue};
 use crate::{ClusterClient, Connection, Pipeline, Retry, check_transient_errors, quote_bytes};
 
 pub(crate) const MARKER_PREFIX: &str = "tercet-import:";
 const EXPORT_MARKER_PREFIX: &str = "tercet-export:";
 /// Far longer than the retries of a transaction. Markers expire only if the importer is killed.
 const MARKER_TTL_SECONDS: &[u8] = b"86400";
-/// The start of the reply to a transaction whose record would be too large.
-const RECORD_SIZE_ERROR: &str = "ERR the changes exceed";
+/// The starts of the replies to a transaction whose record or whose requests are too large.
+const SIZE_ERRORS: [&str; 2] = ["ERR the changes exceed", "ERR transaction exceeds"];
+const REQUEST_LIMIT_PARAMETER: &str = "client-query-buffer-limit";
 /// Keeps the records of the parts far below the limit.
 const SPLIT_PART_COUNT: usize = 16;
 const KEYS_PER_DELETION: &[u8] = b"1000";
@@ -129,12 +130,13 @@ impl Transaction {
     async fn commit(&mut self, client: &ClusterClient) -> Result<Outcome> {
         self.pipeline.add_command(&[b"EXEC"]);
         let (slot, mut retry) = (self.pipeline.slot, Retry::default());
+        let mut is_retry = false;
         loop {
             let attempt = async {
                 let (address, mut connection) = client.take_connection(slot).await?;
                 let result = tokio::select! {
                     biased;
-                    result = self.try_commit(&mut connection) => result,
+                    result = self.try_commit(&mut connection, is_retry) => result,
                     error = client.wait_for_owner_change(slot, &address) => Err(error),
                 };
                 client.release_connection(address, connection, result.is_ok());
@@ -145,14 +147,37 @@ impl Transaction {
                 Err(error) => {
                     client.record_redirect(slot, &error);
                     retry.wait_after(error).await?;
+                    is_retry = true;
                 }
             }
         }
     }
 
-    async fn try_commit(&self, connection: &mut Connection) -> Result<Outcome> {
+    /// A node disconnects after a request above its limit, which looks like a transient failure.
+    async fn find_oversized_request(&self, connection: &mut Connection) -> Result<Option<Outcome>> {
+        let lengths = self.pipeline.iter_requests().map(<[u8]>::len).enumerate();
+        let (index, length) = lengths.max_by_key(|&(_, length)| length).expect("EXEC was added");
+        if length <= BATCH_BYTES {
+            return Ok(None);
+        }
+        // The user need not have this permission.
+        let reply = connection.call(&["CONFIG", "GET", REQUEST_LIMIT_PARAMETER]).await?;
+        let limit = reply.get_field(REQUEST_LIMIT_PARAMETER).and_then(Value::as_integer);
+        Ok(limit.filter(|&limit| length as i64 > limit).map(|limit| {
+            let error = format!(
+                "a request of {length} bytes exceeds the compute node's limit of {limit} bytes, \
+                 which follows from its --total-memory and --max-request-buffer"
+            );
+            Outcome::Refused(index, error)
+        }))
+    }
+
+    async fn try_commit(&self, connection: &mut Connection, is_retry: bool) -> Result<Outcome> {
         let (marker, guard) = (&self.marker, self.markers.get_guard(self.pipeline.slot));
         let guard_key = guard.format_key();
+        if is_retry && let Some(refusal) = self.find_oversized_request(connection).await? {
+            return Ok(refusal);
+        }
         let mut check = Pipeline::from_command(guard.slot, &[b"WATCH", marker, &guard_key]);
         check.add_command(&[b"GET", marker]);
         check.add_command(&[b"GET", &guard_key]);
@@ -224,7 +249,9 @@ impl SlotWriter {
         let command_indexes = batch.encode_commands(&mut transaction.pipeline, self.overwrites)?;
         let find_write_index =
             |command_index| command_indexes[1..].partition_point(|&index| index <= command_index);
-        let outcome = transaction.commit(&self.client).await?;
+        let outcome = transaction.commit(&self.client).await.with_context(|| {
+            format!("the transaction that starts with key {}", quote_bytes(batch.get_key(0)))
+        })?;
         let failure = match outcome {
             Outcome::LostReply => {
                 self.unconfirmed_keys.lock().extend(batch.list_command_keys()?);
@@ -232,7 +259,7 @@ impl SlotWriter {
             }
             // A short command, such as BITOP, can log a large value.
             Outcome::Refused(_, error)
-                if error.starts_with(RECORD_SIZE_ERROR)
+                if SIZE_ERRORS.iter().any(|prefix| error.starts_with(prefix))
                     && batch.count_writes() > 1
                     && !batch.is_atomic =>
             {

@@ -328,7 +328,7 @@ impl<R: BufRead> FileReader<R> {
                 },
             };
             if length > MAX_STRING_BYTES {
-                return Err(RdbError::Invalid("string length"));
+                return Err(RdbError::Invalid("string length: the limit is 512 MiB"));
             }
             decoder.input.take_bytes(length as usize)?;
         }

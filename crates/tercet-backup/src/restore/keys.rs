@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tercet_archive::catalog::Backup;
 use tercet_archive::format::{SlotGroup, get_slot_group};
 use tercet_archive::{Location, plan_batches, replay_batch, visit_keys};
 use tercet_data::{KeyHasher, SlotTable};
-use tercet_loader::{ClusterClient, Pipeline, ReplacementWriter, WriteQueue};
+use tercet_loader::{ClusterClient, Pipeline, ReplacementWriter, WriteQueue, is_marker};
 use tercet_log::Slot;
 use tercet_rdb::RdbValue;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -21,7 +21,7 @@ use super::report::Report;
 
 /// Bounds the memory of the names.
 const SLOTS_PER_LISTING: usize = 16;
-const MAX_ATOMIC_ATTEMPTS: usize = 5;
+const DELETION_SCRIPT: &[u8] = include_bytes!("delete_tagged_keys.lua");
 
 type KeyNames = HashSet<Vec<u8>>;
 /// The commands that replace each key of a slot.
@@ -121,10 +121,7 @@ impl KeyRestore {
     }
 
     async fn list_selected_keys(&self, slots: &[Slot]) -> Result<Vec<KeyNames>> {
-        let select = |keys: Vec<Vec<u8>>| {
-            keys.into_iter().filter(|key| self.args.filter.selects_key(key)).collect()
-        };
-        Ok(self.client.list_keys(slots).await?.into_iter().map(select).collect())
+        self.client.list_keys(slots, |key| self.args.filter.selects_key(key)).await
     }
 
     /// Blocks the thread while the queue is full.
@@ -167,7 +164,7 @@ impl KeyRestore {
     }
 
     /// Makes the selected keys of `slot` exactly `replacements`. WATCH cannot cover a key that is created
-    /// after the listing, so the transaction is repeated until a later listing finds no such key.
+    /// after a listing, so the transaction itself finds the keys to delete.
     async fn replace_atomically(
         &self,
         queue: &WriteQueue,
@@ -175,25 +172,25 @@ impl KeyRestore {
         replacements: &Replacements,
         report: &mut Report,
     ) -> Result<()> {
-        let list_extra_keys = async || {
-            let mut keys = self.list_selected_keys(&[slot]).await?.remove(0);
-            keys.retain(|key| !replacements.contains_key(key));
-            anyhow::Ok(keys)
-        };
-        let mut extra_keys = list_extra_keys().await?;
-        for _ in 0..MAX_ATOMIC_ATTEMPTS {
-            let encode_deletion = |key| (key, Pipeline::from_command(slot, &[b"UNLINK", key]));
-            let deletions = Vec::from_iter(extra_keys.iter().map(|key| encode_deletion(&key[..])));
-            let writes = (deletions.iter().map(|(key, commands)| (*key, commands)))
-                .chain(replacements.iter().map(|(key, commands)| (&key[..], commands)));
-            queue.write_atomically(slot, writes).await;
-            report.add_extra_keys(std::mem::replace(&mut extra_keys, list_extra_keys().await?));
-            if extra_keys.is_empty() {
-                return Ok(());
-            }
+        let mut extra_keys = self.list_selected_keys(&[slot]).await?.remove(0);
+        extra_keys.retain(|key| !replacements.contains_key(key));
+        let named_keys = self.args.filter.iter_keys(slot).filter(|key| !is_marker(key));
+        // The script skips the names that resemble a marker.
+        let skipped_keys = extra_keys.iter().filter(|key| key.starts_with(b"tercet-"));
+        let deleted_keys = skipped_keys.map(Vec::as_slice).chain(named_keys);
+        let mut deletions = Vec::from_iter(
+            deleted_keys.map(|key| (key.to_vec(), Pipeline::from_command(slot, &[b"UNLINK", key]))),
+        );
+        let tags = Vec::from_iter(self.args.filter.iter_hash_tags(slot));
+        if let Some(tag) = tags.first() {
+            let (key, slot_text) = ([b"{", *tag, b"}"].concat(), slot.to_string());
+            let prefix = [b"EVAL", DELETION_SCRIPT, b"1", &key, slot_text.as_bytes()];
+            let script = Pipeline::from_command(slot, &[&prefix[..], &tags].concat());
+            deletions.push((key, script));
         }
-        bail!(
-            "clients keep creating selected keys in slot {slot}; stop them, and run the restore again"
-        )
+        let writes = deletions.iter().map(|(key, commands)| (key, commands)).chain(replacements);
+        queue.write_atomically(slot, writes.map(|(key, commands)| (&key[..], commands))).await;
+        report.add_extra_keys(extra_keys);
+        Ok(())
     }
 }

@@ -124,7 +124,8 @@ pub(crate) fn queue_command(state: &mut SessionState, command: OwnedCommand) -> 
     }
     transaction.size_bytes += command.get_size_bytes() as u64;
     let limit = state.node.config.max_request_buffer.as_u64();
-    if transaction.size_bytes > limit {
+    // The margin lets a restore write the largest element together with its marker and deadline.
+    if transaction.size_bytes > limit + limit / 1024 {
         transaction.commands = Vec::new();
         return Err(format!("transaction exceeds --max-request-buffer of {limit} bytes").into());
     }

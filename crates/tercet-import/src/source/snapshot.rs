@@ -1,17 +1,18 @@
 //! Reading of an RDB snapshot, from a file or a replication stream.
 
+use std::borrow::Cow;
 use std::io::BufRead;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use tercet_commands::MAX_COLLECTION_KEY_BYTES;
-use tercet_loader::{BATCH_BYTES, ReplacementWriter, Write, is_large_stream};
+use tercet_loader::{BATCH_BYTES, ReplacementWriter, Write, is_large_value};
 use tercet_migration::Libraries;
 use tercet_migration::rdb_input::read_snapshot;
 use tercet_migration::topology::SlotSet;
-use tercet_rdb::{FileReader, KeyHeader, RdbValue};
-use tercet_resp::{Limits, hash_slot};
+use tercet_rdb::{FileReader, KeyHeader, RdbValue, decode_value};
+use tercet_resp::hash_slot;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::session::{Sink, check_slot};
@@ -21,26 +22,21 @@ const FIRST_PART_BYTES: usize = 64 << 10;
 /// Only full batches are written concurrently. They also have enough small elements that the server
 /// inserts them on another thread.
 const PART_BYTES: usize = BATCH_BYTES;
-/// A payload adds a version and a checksum to the value.
-const MAX_VALUE_BYTES: usize = Limits::DEFAULT.max_argument_bytes - 10;
 /// The type byte and the length.
 const EMPTY_STRING_VALUE: &[u8] = &[0, 0];
 
-/// Returns the current value if it is a stream that RESTORE cannot take.
-fn find_large_stream<R: BufRead>(reader: &FileReader<R>) -> Option<&RdbValue<'static>> {
-    let is_oversized = reader.get_value_part().len() > MAX_VALUE_BYTES;
-    reader.get_decoded_value().filter(|value| matches!(value, RdbValue::Stream(stream) if is_oversized || is_large_stream(stream)))
-}
-
-/// Reads part of the current value, and returns whether more remains.
-fn read_checked_part(reader: &mut FileReader<impl BufRead>, part_bytes: usize) -> Result<bool> {
-    let has_more = reader.read_value_part(part_bytes)?;
-    let length = reader.get_value_part().len();
-    ensure!(
-        length <= MAX_VALUE_BYTES || find_large_stream(reader).is_some(),
-        "its {length} bytes exceed the limit of {MAX_VALUE_BYTES} for a string"
-    );
-    Ok(has_more)
+/// Returns the last part of the current value if it is too large for one transaction.
+fn find_large_value<R: BufRead>(
+    reader: &FileReader<R>,
+) -> Result<Option<Cow<'_, RdbValue<'static>>>> {
+    // Compression can make a string 88 times smaller.
+    let max_undecoded_bytes = if reader.is_string() { FIRST_PART_BYTES } else { 2 * PART_BYTES };
+    let value = match (reader.get_decoded_value(), reader.get_value_part()) {
+        (Some(value), _) => Cow::Borrowed(value),
+        (None, part) if part.len() > max_undecoded_bytes => Cow::Owned(decode_value(part)?),
+        (None, _) => return Ok(None),
+    };
+    Ok(is_large_value(&value).then_some(value))
 }
 
 /// Verifies the checksum, and that Tercet can decode and store every key. Calls `handle_key` for
@@ -56,7 +52,7 @@ pub fn check_snapshot(
         // Only one part is in memory at a time. Hashes of 128 bits do not collide by chance.
         let mut member_hashes = Vec::new();
         while has_more {
-            has_more = read_checked_part(reader, PART_BYTES)?;
+            has_more = reader.read_value_part(PART_BYTES)?;
             reader.check_part(|member| member_hashes.push(xxh3_128(member)))?;
             is_empty &= reader.is_part_empty();
         }
@@ -92,7 +88,7 @@ pub fn import_snapshot(input: impl BufRead, slots: Option<&SlotSet>, sink: &Sink
         while has_more {
             let is_first = matches!(write, Write::Create { .. });
             has_more =
-                read_checked_part(reader, if is_first { FIRST_PART_BYTES } else { PART_BYTES })?;
+                reader.read_value_part(if is_first { FIRST_PART_BYTES } else { PART_BYTES })?;
             sink.snapshot_bytes.fetch_add(reader.get_offset() - reported_offset, Relaxed);
             reported_offset = reader.get_offset();
             if reader.is_part_empty() {
@@ -103,14 +99,19 @@ pub fn import_snapshot(input: impl BufRead, slots: Option<&SlotSet>, sink: &Sink
                 check_slot(sink.slots.as_ref(), slot)?;
             }
             let key = &reader.get_key().name;
-            match find_large_stream(reader) {
-                _ if is_expired => {}
-                Some(stream) => {
+            if is_expired {
+                // It is only counted.
+            } else if let Some(value) = find_large_value(reader)? {
+                let mut writer = ReplacementWriter::new(&sink.queue);
+                if is_first {
                     // Only a creation is checked for a duplicate key.
                     sink.queue.push_write(slot, write, key, EMPTY_STRING_VALUE);
-                    ReplacementWriter::new(&sink.queue).replace_key(key, stream, deadline_ms);
+                    writer.replace_key(key, &value, deadline_ms);
+                } else {
+                    writer.extend_key(key, &value, deadline_ms);
                 }
-                None => sink.queue.push_write(slot, write, key, reader.get_value_part()),
+            } else {
+                sink.queue.push_write(slot, write, key, reader.get_value_part());
             }
             write = Write::Extend { deadline_ms, is_commutative: !reader.is_list() };
         }

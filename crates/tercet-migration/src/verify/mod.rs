@@ -212,7 +212,8 @@ impl Verification {
     ) -> Result<()> {
         for first_slot in (0..SLOT_COUNT).step_by(SLOTS_PER_LISTING.into()) {
             let slots = Vec::from_iter(first_slot..first_slot + SLOTS_PER_LISTING);
-            for (&slot, mut keys) in slots.iter().zip(client.list_keys(&slots).await?) {
+            for (&slot, keys) in slots.iter().zip(client.list_keys(&slots, |_| true).await?) {
+                let mut keys = Vec::from_iter(keys);
                 let hashes = self.key_hashes.take_sorted_hashes(slot);
                 keys.retain(|key| hashes.binary_search(&hash_key(key)).is_err());
                 for keys in keys.chunks(EXTRA_KEYS_PER_BATCH) {

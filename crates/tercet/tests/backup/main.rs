@@ -7,6 +7,7 @@ mod consistency;
 mod continuous;
 mod destination;
 mod interrupted_restore;
+mod large_values;
 mod log_reader;
 mod metadata;
 mod operation;

@@ -94,6 +94,47 @@ fn exact_replaces_a_hash_tag_atomically() {
 }
 
 #[test]
+fn exact_deletes_a_key_that_is_created_after_its_listing() {
+    const TRADE: &str = "
+        if redis.call('DEL', KEYS[2]) == 1 then return redis.call('INCRBY', KEYS[1], 100) end
+        redis.call('SET', KEYS[2], 100)
+        return redis.call('DECRBY', KEYS[1], 100) + 100";
+    let (cluster, mut client, location) = start_after_purchase();
+    call_all(&mut client, &["SET {player}:gold 100", "DEL {player}:sword"]);
+    let has_finished = AtomicBool::new(false);
+    let outputs = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !has_finished.load(Relaxed) {
+                let total = client.call_until_success(["EVAL", TRADE, "2", KEYS[0], KEYS[1]]);
+                assert_eq!(total, 100.into());
+            }
+        });
+        let selectors = [&["--hash-tag", "player"][..], &["--key", KEYS[0], "--key", KEYS[1]]];
+        let restore = |flags: &[&str]| {
+            cluster.build_command(&[&["restore", &location, "--exact"], flags].concat()).output()
+        };
+        let outputs = Vec::from_iter(selectors.into_iter().cycle().take(40).map(restore));
+        has_finished.store(true, Relaxed);
+        outputs
+    });
+    for output in outputs.into_iter().map(Result::unwrap) {
+        assert!(output.status.success(), "{output:?}");
+    }
+}
+
+#[test]
+fn exact_keeps_its_guard_if_that_has_the_selected_hash_tag() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    let location = cluster.directory().join("backups").display().to_string();
+    let (mut client, tag) = (cluster.connect(), tercet_resp::find_slot_tag(7).to_string());
+    call_all(&mut client, &[&format!("SET gold{{{tag}}} 1")]);
+    cluster.run_command(&["backup", &location]);
+    call_all(&mut client, &[&format!("SET tercet-import:job:{{{tag}}} 1")]);
+    cluster.run_command(&["restore", &location, "--exact", "--hash-tag", &tag]);
+    assert_eq!(client.call_until_success(["DBSIZE"]), 1.into());
+}
+
+#[test]
 fn dry_run_reports_the_changes_and_makes_none() {
     let (cluster, mut client, location) = start_after_purchase();
     let dry_run = ["restore", &location, "--dry-run"];

@@ -1,0 +1,91 @@
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tercet_commands::{Context, resolve_command};
+use tercet_data::json::PackedValue;
+use tercet_data::{KeyHasher, SlotTable};
+use tercet_resp::RequestParser;
+
+use super::*;
+
+const KEY: &[u8] = b"key";
+const DEADLINE_MS: u64 = 5000;
+
+/// Writes `value` over another type in parts of `part_bytes`, and compares the result.
+fn check_parts(value: &RdbValue, part_bytes: usize) -> Pipeline {
+    let mut pipeline = Pipeline { part_bytes, ..Pipeline::from_command(0, &[b"SADD", KEY, b"1"]) };
+    pipeline.add_parts(KEY, value, Some(DEADLINE_MS));
+    let (mut table, mut effects) = (SlotTable::new(KeyHasher::new(rand::random())), Vec::new());
+    let mut transaction = table.begin(1, &mut effects);
+    for request in pipeline.iter_requests() {
+        let (mut parser, mut reply) = (RequestParser::default(), Vec::new());
+        let arguments = parser.parse(request).unwrap().unwrap().arguments;
+        let writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
+        let spec = resolve_command(&arguments).unwrap();
+        _ = spec.execute(&mut Context::new(&mut transaction, writer), &arguments);
+        assert!(!reply.starts_with(b"-"), "{}: {}", request.escape_ascii(), reply.escape_ascii());
+    }
+    assert_eq!(transaction.get_metadata(KEY).unwrap().unwrap().deadline_ms, Some(DEADLINE_MS));
+    let actual = RdbValue::from(transaction.get_value(KEY).unwrap().unwrap());
+    let [actual, expected] = [&actual, value].map(|value| value.encode_payload(Dialect::Redis));
+    assert!(actual == expected, "{}\n{}", actual.escape_ascii(), expected.escape_ascii());
+    pipeline
+}
+
+fn generate_string(random: &mut StdRng, max_length: usize) -> String {
+    let pieces = ["a", "é", "😀", "\\\"", "\\\\", "\\u0001", "'", ".", "*", "]", " ", "$"];
+    let length = random.random_range(0..=max_length);
+    let text = String::from_iter((0..length).map(|_| pieces[random.random_range(0..pieces.len())]));
+    format!("\"{text}\"")
+}
+
+fn generate_document(random: &mut StdRng, depth: usize) -> String {
+    let (kind, count) =
+        (random.random_range(0..if depth == 0 { 2 } else { 6 }), random.random_range(0..9));
+    let scalars = ["null", "false", "-0.0", "2.0", "1e300", "18446744073709551615", "{}", "[]"];
+    match kind {
+        0 => scalars[random.random_range(0..scalars.len())].to_owned(),
+        1 => generate_string(random, 60),
+        2 | 3 => {
+            let elements = Vec::from_iter((0..count).map(|_| generate_document(random, depth - 1)));
+            format!("[{}]", elements.join(","))
+        }
+        _ => {
+            let members = Vec::from_iter((0..count).map(|_| {
+                format!("{}:{}", generate_string(random, 3), generate_document(random, depth - 1))
+            }));
+            format!("{{{}}}", members.join(","))
+        }
+    }
+}
+
+#[test]
+fn small_parts_rebuild_any_document() {
+    for seed in 0..300 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let document = PackedValue::parse(generate_document(random, 4).as_bytes()).unwrap();
+        let part_bytes = random.random_range(100..1000);
+        let pipeline = check_parts(&RdbValue::Json(document), part_bytes);
+        let max_length = pipeline.iter_requests().map(<[u8]>::len).max().unwrap();
+        assert!(max_length < 3 * part_bytes + 200, "seed {seed}: {max_length} bytes");
+    }
+}
+
+#[test]
+fn small_parts_rebuild_any_string() {
+    for seed in 0..100 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let length = random.random_range(1..300);
+        let bytes = Vec::from_iter((0..length).map(|_| u8::from(random.random_ratio(1, 20))));
+        check_parts(&RdbValue::String(bytes[..].into()), random.random_range(1..40));
+    }
+}
+
+#[test]
+fn element_that_exceeds_a_part_has_its_own_request() {
+    let elements = [1, 1, 500, 1].map(|length| vec![7; length]);
+    let list = RdbValue::List(elements.iter().map(|element| element[..].into()).collect());
+    let pipeline = check_parts(&list, 100);
+    let mut expected = Vec::new();
+    encode_request(&mut expected, &[b"RPUSH", KEY, &elements[2]]);
+    assert!(pipeline.iter_requests().any(|request| request == expected));
+}
