@@ -18,7 +18,7 @@ The whole resulting value of a changed collection is not printed: it would cost 
 - SIGKILL can cut a write, and a restart then appended its first change to the cut line. Writes of at most `PIPE_BUF` would fix that for pipes only. A resumed feed starts with a line that carries no change.
 - A lock file keeps a second process out, so a paused one cannot be superseded. A stream has no lock, so each call is a compare-and-swap of a token.
   A failover of Redis can lose the token of the current process, which then looks superseded. A generation number in the token tells the two cases apart without the controllers.
-- A feed into its own cluster read its own entries. Leaving out its stream was not enough, since two feeds would copy each other. A record that changes any feed's state is left out.
+- A feed into its own cluster read its own entries. Leaving out its stream was not enough, since two feeds would copy each other. Leaving out every record that changes a feed's state [hid other keys](fixes/feed-omits-transaction.md), so only the entries are left out.
 
 **Wrong guess:** the replicas' commit LSNs are "the present". A replica learns of a commit after the client does, so the first test printed a write from before the start. The start now takes a round.
 

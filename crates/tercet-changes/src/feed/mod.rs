@@ -2,6 +2,7 @@
 //! the chunks and stores their positions.
 
 mod arguments;
+mod feed_entries;
 mod producer;
 mod standard_output;
 mod state;
@@ -30,6 +31,11 @@ const MAX_QUEUED_CHUNK_COUNT: usize = 2;
 trait Output {
     /// The storage of the state, for messages. `None` if a feed cannot be resumed.
     fn describe_store(&self) -> Option<String>;
+
+    /// The stream, if its changes can reach the log that the feed reads.
+    fn get_looping_stream(&self) -> Option<&str> {
+        None
+    }
 
     /// Returns the stored state, if there is one. No earlier process can store another afterwards.
     async fn acquire_state(
@@ -105,7 +111,8 @@ async fn run_feed(args: &ChangesArgs, source: &Source, mut output: impl Output) 
         };
         tracing::info!("reading slots {}", state.definition.slots);
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_CHUNK_COUNT);
-        let (producer, positions) = (Producer::new(args, sender), state.positions.clone());
+        let producer = Producer::new(args, output.get_looping_stream(), sender);
+        let positions = state.positions.clone();
         let mut failure = None;
         // The lines before a failure are still written.
         let produce = async {

@@ -11,13 +11,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use tercet_commands::matches_glob;
-use tercet_data::effect::{Effect, decode_effects};
 use tercet_log::{SLOT_COUNT, Slot};
 use tercet_reader::{Item, ItemSink, LogGap, LogRecord, Position, RoundOptions, Source};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::ChangesArgs;
+use super::feed_entries::remove_feed_entries;
 use super::stream::STATE_KEY_PREFIX;
 use crate::format::{LineWriter, write_record};
 
@@ -43,7 +43,8 @@ pub struct Chunk {
 
 struct Shared {
     patterns: Vec<Vec<u8>>,
-    stream: Option<String>,
+    /// See `Output::get_looping_stream`.
+    looping_stream: Option<String>,
     /// By slot, whether the feed has a position. A further snapshot would hide a gap.
     has_position: Vec<AtomicBool>,
 }
@@ -52,7 +53,7 @@ impl Shared {
     fn selects_key(&self, key: &[u8]) -> bool {
         (self.patterns.is_empty() || self.patterns.iter().any(|pattern| matches_glob(pattern, key)))
             && !key.starts_with(STATE_KEY_PREFIX.as_bytes())
-            && self.stream.as_ref().is_none_or(|stream| stream.as_bytes() != key)
+            && self.looping_stream.as_ref().is_none_or(|stream| stream.as_bytes() != key)
     }
 }
 
@@ -65,10 +66,14 @@ pub struct Producer {
 }
 
 impl Producer {
-    pub fn new(args: &ChangesArgs, sender: mpsc::Sender<Chunk>) -> Self {
+    pub fn new(
+        args: &ChangesArgs,
+        looping_stream: Option<&str>,
+        sender: mpsc::Sender<Chunk>,
+    ) -> Self {
         let shared = Shared {
             patterns: args.patterns.iter().map(|pattern| pattern.as_bytes().to_vec()).collect(),
-            stream: args.stream.clone(),
+            looping_stream: looping_stream.map(str::to_owned),
             has_position: (0..SLOT_COUNT).map(|_| AtomicBool::new(false)).collect(),
         };
         Self {
@@ -117,15 +122,12 @@ impl Producer {
         self.sender.send(std::mem::take(&mut self.chunk)).await.ok().context("the output has ended")
     }
 
-    fn add_record(&mut self, record: &LogRecord) -> Result<()> {
-        // Two feeds into streams of their own cluster would otherwise copy each other's entries forever.
-        let is_feed_state = |effect: Effect| {
-            effect.key.starts_with(STATE_KEY_PREFIX.as_bytes()) && effect.member.is_some()
-        };
-        if decode_effects(&record.effects).flatten().any(is_feed_state) {
-            return Ok(());
+    fn add_record(&mut self, mut record: LogRecord) -> Result<Position> {
+        if self.shared.looping_stream.is_some() {
+            record.effects = remove_feed_entries(&record.effects);
         }
-        write_record(&mut self.chunk.lines, record, |key| self.shared.selects_key(key))
+        write_record(&mut self.chunk.lines, &record, |key| self.shared.selects_key(key))?;
+        Ok(record.position)
     }
 
     fn add_snapshot(&mut self, slot: Slot, position: Position) -> Result<()> {
@@ -164,7 +166,7 @@ impl ItemSink for Producer {
             Item::SnapshotEnd { position, .. } => {
                 self.add_snapshot(slot, position).map(|()| (position, true))?
             }
-            Item::Record(record) => self.add_record(&record).map(|()| (record.position, false))?,
+            Item::Record(record) => (self.add_record(record)?, false),
         };
         let length = self.chunk.lines.len() - start_offset;
         self.chunk.transactions.push(Transaction { slot, position, length, is_snapshot });

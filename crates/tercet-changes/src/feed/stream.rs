@@ -12,6 +12,7 @@ use tercet_archive::Position;
 use tercet_loader::{ClusterClient, Pipeline};
 use tercet_log::Slot;
 use tercet_migration::TargetArgs;
+use tercet_migration::topology::Info;
 use tercet_reader::NamedPosition;
 use tercet_resp::{Value, find_slot_tag, hash_slot};
 use tokio::sync::mpsc;
@@ -32,6 +33,8 @@ pub struct StreamOutput {
     client: ClusterClient,
     stream: String,
     state_key: String,
+    /// If so, it may be the cluster that the feed reads.
+    is_target_tercet: bool,
     /// 1 more than that of the process which this one replaced. A lower one on the target means that it has
     /// lost writes, and any other of another process that this one is superseded.
     generation: Option<u64>,
@@ -41,6 +44,12 @@ pub struct StreamOutput {
     token: String,
     /// Not yet executed.
     calls: Pipeline,
+}
+
+/// Returns the stream whose state `key` is.
+pub fn parse_state_key(key: &[u8]) -> Option<&[u8]> {
+    let rest = key.strip_prefix(STATE_KEY_PREFIX.as_bytes())?;
+    rest.splitn(2, |&byte| byte == b'}').nth(1)?.strip_prefix(b":")
 }
 
 fn parse_fields(reply: &Value) -> Option<Fields> {
@@ -58,7 +67,11 @@ impl StreamOutput {
         let slot = hash_slot(stream.as_bytes());
         let connector = access.create_connector()?;
         let address = connector.find_reachable_address(address).await?;
+        // The user may lack the permission for INFO.
+        let info = Info::read(&mut connector.connect(address).await?).await.ok();
         let output = Self {
+            is_target_tercet: info
+                .is_none_or(|info| info.find_field("server_name") == Some("tercet")),
             client: ClusterClient::connect(connector, address).await?,
             stream: stream.to_owned(),
             state_key: format!("{STATE_KEY_PREFIX}{{{}}}:{stream}", find_slot_tag(slot)),
@@ -171,6 +184,10 @@ impl StreamOutput {
 impl Output for StreamOutput {
     fn describe_store(&self) -> Option<String> {
         Some(format!("key {:?} of the target", self.state_key))
+    }
+
+    fn get_looping_stream(&self) -> Option<&str> {
+        self.is_target_tercet.then_some(&self.stream)
     }
 
     async fn acquire_state(

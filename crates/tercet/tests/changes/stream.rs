@@ -123,7 +123,46 @@ fn feeds_into_their_own_cluster_do_not_copy_each_other() {
         client.call_until_success(["SET", "key", value]);
         for name in names {
             wait_until(value, DEFAULT_TIMEOUT, || read_stream(&mut client, name).contains(value));
-            assert_eq!(read_stream(&mut client, name).lines().count(), count);
+            let mut lines = parse_lines(&read_stream(&mut client, name));
+            // The creation of a stream could replace any key, so it is reported.
+            let is_creation = |line: &serde_json::Value| {
+                line["op"] == "put" && line["type"] == "stream" && line["key"] != name
+            };
+            lines.iter().position(is_creation).map(|index| lines.remove(index));
+            assert_eq!(lines.len(), count);
         }
     }
+}
+
+#[test]
+fn change_of_a_state_key_hides_no_other_change() {
+    let (cluster, server) =
+        (Cluster::builder().compute_nodes(1).start(), ReferenceServer::start("redis-server", &[]));
+    let (mut client, address) = (cluster.connect(), cluster.get_addresses(Role::Compute).remove(0));
+    let states = ["gold", "log"].map(|name| format!("HSET tercet-changes:{{p}}:{{p}}{name} token"));
+    let entry = r#"XADD {p}log * change {"slot":0}"#;
+    call_all(&mut client, &[&format!("{} 0", states[0]), &format!("{} 0", states[1]), entry]);
+    let mut printing_feed = Tool::start_feed(&cluster, &[]);
+    let _feeds = [(&address, "feed"), (&server.address(), "{p}gold")]
+        .map(|(target, name)| Tool::start_feed(&cluster, &["--target", target, "--stream", name]));
+    let script = "redis.call('SET', KEYS[1], 1) redis.call('XADD', KEYS[2], '*', 'item', 'sword') \
+         redis.call('XADD', KEYS[2], '*', 'change', '{\"slot\":0}') \
+         redis.call('XTRIM', KEYS[2], 'MAXLEN', 2) \
+         for _, key in ipairs(KEYS) do redis.call('HSET', 'tercet-changes:{p}:' .. key, 'token', 1) end";
+    client.call_until_success(["EVAL", script, "2", "{p}gold", "{p}log"]);
+    call_all(&mut client, &["SET {p}last 1"]);
+
+    let check_operations = |read_text: &mut dyn FnMut() -> String, expected: &[&str]| {
+        wait_until("the last line", DEFAULT_TIMEOUT, || read_text().contains("{p}last"));
+        let mut lines = parse_lines(&read_text());
+        lines.retain(|line| line["key"] != "feed");
+        assert_eq!(Vec::from_iter(lines.iter().map(|line| line["op"].as_str().unwrap())), expected);
+    };
+    let all_operations = ["put", "add", "add", "trim", "put"];
+    let read_target = || join_entries(server.connect().call(["XRANGE", "{p}gold", "-", "+"]));
+    check_operations(&mut { read_target }, &all_operations);
+    check_operations(&mut || read_stream(&mut client, "feed"), &["put", "add", "trim", "put"]);
+    printing_feed.wait_for_text("{p}last");
+    printing_feed.stop();
+    check_operations(&mut || printing_feed.read_output(), &all_operations);
 }
