@@ -10,6 +10,7 @@ use tercet_log::{EpochHistory, LogPosition, Lsn, Record, RecordBatch, SLOT_COUNT
 use tercet_prefetch::{Lookahead, prefetch_bytes};
 
 use super::ITEM_BYTES;
+use super::pruned_history::recover_pruned_histories;
 use super::wal_index::decode_appends;
 use crate::engine::Engine;
 use crate::error::{EngineError, Result};
@@ -21,19 +22,31 @@ const MAX_SORTED_BYTES: usize = 16 << 20;
 const MAX_PREFETCH_BYTES: usize = 512;
 
 /// The flushed records of one slot that remain to be found in the WAL.
-struct FlushedRange {
-    next_lsn: Lsn,
+pub(super) struct FlushedRange {
+    pub next_lsn: Lsn,
     last_lsn: Lsn,
     history: EpochHistory,
+    /// The epochs before `history`, as far as they have been recovered from the WAL.
+    pub pruned_history: EpochHistory,
     max_discarded_lsn: Lsn,
 }
 
 impl FlushedRange {
     /// The WAL also holds records that were later truncated. Their epoch identifies them (I4).
-    fn is_next(&self, LogPosition { epoch, lsn }: LogPosition) -> bool {
+    pub fn is_confirmed(&self, LogPosition { epoch, lsn }: LogPosition) -> bool {
+        lsn > self.max_discarded_lsn || self.history.find_epoch(lsn) == Some(epoch)
+    }
+
+    pub fn needs_pruned_history(&self) -> bool {
+        self.next_lsn <= self.max_discarded_lsn && self.history.find_epoch(self.next_lsn).is_none()
+    }
+
+    fn is_next(&self, position @ LogPosition { epoch, lsn }: LogPosition) -> bool {
         lsn == self.next_lsn
             && lsn <= self.last_lsn
-            && (lsn > self.max_discarded_lsn || self.history.find_epoch(lsn) == Some(epoch))
+            && (self.is_confirmed(position)
+                || self.needs_pruned_history()
+                    && self.pruned_history.find_epoch(lsn) == Some(epoch))
     }
 }
 
@@ -157,6 +170,7 @@ impl<F: FileSystem> Engine<F> {
                 next_lsn,
                 last_lsn: data.memtable.base_lsn().min(last_lsn),
                 history: log.history.clone(),
+                pruned_history: EpochHistory::default(),
                 max_discarded_lsn: data.state.max_discarded_lsn,
             });
         }
@@ -187,7 +201,7 @@ impl<F: FileSystem> Engine<F> {
         reader.min_read_length = self.shared.config.scan_read_bytes.next_multiple_of(PAGE_SIZE);
         reader.pacer = pacer.clone();
         let mut starts = ranges.iter().map(|(&slot, range)| (slot, range.next_lsn)).collect();
-        reader.position =
+        let start_position =
             self.shared.wal_index.find_start_position(wal, &mut starts, &mut reader)?;
         // The reader can start on their snapshots without waiting for the pass.
         for (slot, _) in starts {
@@ -198,6 +212,9 @@ impl<F: FileSystem> Engine<F> {
         if ranges.is_empty() {
             return Ok(());
         }
+        reader.position = start_position;
+        recover_pruned_histories(wal, &mut reader, ranges)?;
+        reader.position = start_position;
         let mut min_lsns = vec![Lsn::MAX; SLOT_COUNT];
         for (&slot, range) in &*ranges {
             min_lsns[usize::from(slot)] = range.next_lsn;

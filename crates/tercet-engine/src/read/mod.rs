@@ -7,6 +7,7 @@ mod log;
 mod output;
 mod prefetch;
 mod prepare;
+mod pruned_history;
 mod scan;
 mod wal_index;
 

@@ -2,6 +2,8 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use tercet_data::effect::Opcode;
 use tercet_data::{End, hash_member};
 use tercet_engine::fs::{AlignedBuffer, File, LocalFileSystem};
@@ -11,6 +13,7 @@ use tercet_log::message::{ReadError, ReadItem};
 use tercet_log::{Epoch, HashRange, Incarnation};
 use tercet_simdisk::{SimulatedDisk, SimulatedFileSystem};
 
+use crate::model::ModelSlot;
 use crate::support::*;
 
 /// Slot 1 has 5,000 strings and a sorted set of 100,000 members, spread over five sections.
@@ -255,6 +258,41 @@ fn read_log_serves_flushed_records_while_the_wal_is_retained() {
     node.run_background_steps().unwrap();
     let logs = collect_log(&node.engine, &starts, true);
     assert_eq!([0, 2].map(|slot| (logs[&slot].0.len(), logs[&slot].1)), [(0, false), (2, true)]);
+}
+
+#[test]
+fn read_log_serves_the_retained_records_of_truncated_and_pruned_logs() {
+    for seed in 0..20 {
+        let (disk, mut random) = (SimulatedDisk::new(seed), ChaCha8Rng::seed_from_u64(seed));
+        let config = EngineConfig { max_retained_wal_bytes: u64::MAX, ..EngineConfig::minimal() };
+        let mut node = TestNode::open(disk.mount(), config.clone()).unwrap();
+        node.engine.set_min_retained_wal_bytes(u64::MAX);
+        let mut models = [0, 1].map(|slot| ModelSlot::new(slot, u64::MAX));
+        for step in 0..100 {
+            let mut writes = Vec::new();
+            models.iter_mut().for_each(|model| model.generate_writes(&mut random, &mut writes));
+            node.writer.write(&writes).unwrap();
+            node.run_background_steps().unwrap();
+            if step == 30 {
+                models[1].remove();
+                node.writer.remove_slots(&[1]).unwrap();
+            }
+        }
+        node.flush();
+        if seed % 2 == 0 {
+            disk.lose_power();
+            node = TestNode::open(disk.mount(), config).unwrap();
+        }
+        for first_lsn in 1..60 {
+            let logs = collect_log(&node.engine, &[(0, first_lsn), (1, first_lsn)], false);
+            for model in &models {
+                let expected = model.records.get(first_lsn as usize - 1..).unwrap_or_default();
+                let (actual, is_complete) = &logs[&model.slot];
+                let slot = model.slot;
+                assert!(*is_complete && actual == expected, "{seed}: {slot} from {first_lsn}");
+            }
+        }
+    }
 }
 
 /// A reader that times out asks again, so a long silent pass would repeat forever.
