@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use tercet_archive::{Item, LogRecord, Position};
 use tercet_cluster::Topology;
 use tercet_log::message::{ReadError, ReadItem, ReadOperation, ReadTarget};
 use tercet_log::{HashRange, NodeId, RecordHeader, Slot};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::progress::{SlotProgress, Slots, Succession};
 use crate::{Cut, ItemSink, Source};
@@ -23,6 +23,20 @@ impl Source {
             self.dispute_count.fetch_add(1, Relaxed);
         }
     }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum RequestKind {
+    /// It ends with the first snapshot after `pause_interval`.
+    Snapshots { pause_interval: Option<Duration> },
+    /// It ends once it has waited for the node for `timeout` in total.
+    Log { timeout: Duration },
+}
+
+pub(crate) struct CopyResult<T> {
+    pub slots: Slots,
+    pub output: T,
+    pub has_timed_out: bool,
 }
 
 pub(crate) struct Copier {
@@ -44,11 +58,16 @@ impl Copier {
         mut self,
         source: Source,
         topology: Arc<Topology>,
-        is_snapshot: bool,
-        pause_interval: Option<Duration>,
+        kind: RequestKind,
         mut sink: S,
-    ) -> Result<(Slots, S::Output)> {
+    ) -> Result<CopyResult<S::Output>> {
+        let (is_snapshot, pause_interval, max_wait) = match kind {
+            RequestKind::Snapshots { pause_interval } => (true, pause_interval, Duration::MAX),
+            RequestKind::Log { timeout } => (false, None, timeout),
+        };
         let (start, mut has_response, mut is_pause_due) = (Instant::now(), false, false);
+        // A slow sink is no reason to leave the node.
+        let (mut total_wait, mut has_timed_out) = (Duration::ZERO, false);
         let read_error =
             match source.start_read(&topology, self.node, self.create_operation(is_snapshot)).await
             {
@@ -61,7 +80,14 @@ impl Copier {
                             .is_some_and(|interval| start.elapsed() >= interval && has_response);
                         has_response = true;
                     }
-                    let Some(item) = stream.receive_item().await.transpose() else { break None };
+                    let wait_start = Instant::now();
+                    let remaining = max_wait.saturating_sub(total_wait);
+                    let Ok(result) = timeout(remaining, stream.receive_item()).await else {
+                        has_timed_out = true;
+                        break Some(anyhow!("its log is not read within {max_wait:?}"));
+                    };
+                    total_wait += wait_start.elapsed();
+                    let Some(item) = result.transpose() else { break None };
                     let is_snapshot_end = matches!(item, Ok(ReadItem::SnapshotEnd { .. }));
                     let result = item.and_then(|item| self.handle_item(item));
                     for item in self.items.drain(..) {
@@ -78,10 +104,13 @@ impl Copier {
                     }
                 },
             };
+        if has_timed_out || !is_snapshot && read_error.is_none() {
+            source.slow_nodes.record_read(self.node, has_timed_out);
+        }
         if let Some(error) = read_error {
             tracing::warn!(node = %self.node, "cannot read from a storage node: {error:#}");
         }
-        Ok((self.slots, sink.finish().await?))
+        Ok(CopyResult { slots: self.slots, output: sink.finish().await?, has_timed_out })
     }
 
     fn create_operation(&self, is_snapshot: bool) -> ReadOperation {
@@ -146,7 +175,7 @@ impl Copier {
                 }
                 // A complete slot's snapshot is left to the next round, or this one might never end.
                 if !progress.is_complete() {
-                    progress.too_old_nodes = [Some(node), progress.too_old_nodes[0]];
+                    progress.add_too_old_node(node);
                 }
             }
             _ => {}
@@ -164,14 +193,16 @@ mod tests {
         let create_progress = |read_lsn| SlotProgress {
             read_lsn: Some(read_lsn),
             target_lsn: Some(5),
-            too_old_nodes: [Some(NodeId(1)), None],
+            too_old_nodes: [Some(NodeId(1)), None, None],
             ..SlotProgress::default()
         };
         let mut copier =
             Copier::new(NodeId(2), [(0, create_progress(4)), (1, create_progress(5))].into(), None);
         for slot in [0, 1] {
             copier.handle_item(ReadItem::Failed { slot, error: ReadError::TooOld }).unwrap();
-            copier.get_progress(slot).unwrap().discard_expired_position();
+            let progress = copier.get_progress(slot).unwrap();
+            progress.is_expired = true;
+            progress.discard_expired_position();
         }
         assert_eq!([0, 1].map(|slot| copier.slots[&slot].read_lsn), [None, Some(5)]);
     }

@@ -139,9 +139,10 @@ impl Following {
         let mut starts_by_node: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
         let slot_numbers = Vec::from_iter(slots.keys().copied());
         let answers = self.source.probe_slots(topology, &slot_numbers, false).await;
+        let slow_nodes = self.source.slow_nodes.list_nodes();
         for ((&slot, progress), probes) in slots.iter_mut().zip(answers.values()) {
             let lsn = progress.read_lsn.context("a slot has no position")?;
-            let node = progress.select_node(topology, probes, lsn, Stall::Short);
+            let node = progress.select_node(topology, probes, &slow_nodes, lsn, Stall::Short);
             let node = node.with_context(|| format!("slot {slot} has no readable replica"))?;
             starts_by_node.entry(node).or_default().push((slot, lsn + 1));
         }

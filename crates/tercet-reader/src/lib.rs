@@ -23,6 +23,7 @@ mod named_position;
 mod probe;
 mod progress;
 mod round;
+mod slow_nodes;
 mod source;
 mod tail;
 

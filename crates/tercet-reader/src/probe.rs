@@ -11,7 +11,7 @@ use tercet_archive::Position;
 use tercet_cluster::Topology;
 use tercet_loader::Retry;
 use tercet_log::message::{LogProbe, ReadItem, ReadOperation, Trust};
-use tercet_log::{LogPosition, Lsn, NodeId, QUORUM_SIZE, Slot, SlotRange};
+use tercet_log::{Epoch, LogPosition, Lsn, NodeId, QUORUM_SIZE, Slot, SlotRange};
 use tokio::time::timeout;
 
 use crate::Source;
@@ -23,6 +23,19 @@ pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) struct Probes(pub Vec<(NodeId, LogProbe)>);
 
 impl Probes {
+    /// An epoch above `assigned_epoch`, which the topology has, may have replaced a replica. That one
+    /// would form a false quorum with a lagging one, so then only the logs of the last epoch count.
+    fn add_probe(&mut self, node: NodeId, probe: LogProbe, assigned_epoch: Epoch) {
+        let get_epoch = |probe: &LogProbe| {
+            probe.witnessed_position.unwrap_or_default().epoch.max(probe.history.last_epoch())
+        };
+        self.0.push((node, probe));
+        let last_epoch = self.0.iter().map(|(_, probe)| get_epoch(probe)).max();
+        if last_epoch > Some(assigned_epoch) {
+            self.0.retain(|(_, probe)| Some(get_epoch(probe)) == last_epoch);
+        }
+    }
+
     pub fn find_log_end(&self) -> Option<LogPosition> {
         LogProbe::find_log_end(self.0.iter().map(|(_, probe)| probe))
     }
@@ -76,7 +89,7 @@ impl Source {
 
     /// Asks the replicas where their logs end, until each slot has a quorum of answers. A node that
     /// is down may answer from memory although its disk is stalled, so then the others are awaited.
-    /// With `awaits_all`, every node that is up is awaited.
+    /// So they are if only slow nodes have answered. With `awaits_all`, every node that is up is awaited.
     pub(crate) async fn probe_slots(
         &self,
         topology: &Topology,
@@ -93,6 +106,7 @@ impl Source {
         }
         let is_up = |node: &NodeId| !topology.storage_nodes[node].is_down;
         let mut awaited_nodes: BTreeSet<_> = slots_by_node.keys().copied().filter(is_up).collect();
+        let slow_nodes = self.slow_nodes.list_nodes();
         let probe = async |(node, slots)| {
             (node, timeout(PROBE_TIMEOUT, self.probe_node(topology, node, slots)).await)
         };
@@ -104,8 +118,10 @@ impl Source {
             match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 Ok(probes) => {
                     for probe in probes {
-                        if let Some(all) = answers.get_mut(&probe.slot) {
-                            all.0.push((node, probe));
+                        if let Some(all) = answers.get_mut(&probe.slot)
+                            && let Some(placement) = topology.slots.get(probe.slot)
+                        {
+                            all.add_probe(node, probe, placement.assigned_owner.epoch);
                         }
                     }
                 }
@@ -113,8 +129,10 @@ impl Source {
             }
             let is_sufficient = |probes: &Probes| {
                 let up_count = probes.0.iter().filter(|(node, _)| is_up(node)).count();
+                let has_fast_node = probes.0.iter().any(|(node, _)| !slow_nodes.contains(node));
                 probes.find_log_end().is_some()
-                    && ((up_count >= QUORUM_SIZE && !awaits_all) || awaited_nodes.is_empty())
+                    && ((up_count >= QUORUM_SIZE && has_fast_node && !awaits_all)
+                        || awaited_nodes.is_empty())
             };
             if answers.values().all(is_sufficient) {
                 break;
@@ -138,5 +156,35 @@ impl Source {
             }
         }
         Ok(probes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replica_that_an_unknown_epoch_may_have_removed_is_no_part_of_a_quorum() {
+        let find_end_lsn = |assigned_epoch, ends: &[(u32, Lsn)]| {
+            let mut probes = Probes::default();
+            for (id, &(epoch, last_lsn)) in (1..).zip(ends) {
+                let mut probe = LogProbe {
+                    slot: 0,
+                    trust: Trust::Verified,
+                    history: Default::default(),
+                    last_lsn,
+                    commit_lsn: last_lsn,
+                    witnessed_position: None,
+                };
+                probe.history.push(LogPosition { epoch: Epoch(epoch), lsn: 1 });
+                probes.add_probe(NodeId(id), probe, Epoch(assigned_epoch));
+            }
+            probes.find_log_end().map(|end| end.lsn)
+        };
+        let (removed, lagging, current) = ((1, 4), (2, 5), (2, 9));
+        assert_eq!(find_end_lsn(1, &[removed, lagging]), None);
+        assert_eq!(find_end_lsn(1, &[lagging, removed]), None);
+        assert_eq!(find_end_lsn(1, &[lagging, removed, current]), Some(9));
+        assert_eq!(find_end_lsn(2, &[(1, 4), current]), Some(9));
     }
 }

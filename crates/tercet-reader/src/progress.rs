@@ -1,12 +1,12 @@
 //! How far one slot has been read, and the decisions that follow from that. It does no I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use tercet_archive::format::get_slot_group;
 use tercet_archive::{LogRecord, Position};
 use tercet_cluster::Topology;
-use tercet_log::{Epoch, LogPosition, Lsn, NodeId, Slot};
+use tercet_log::{Epoch, LogPosition, Lsn, NodeId, REPLICA_COUNT, Slot};
 
 use crate::probe::Probes;
 
@@ -20,6 +20,15 @@ pub enum Succession {
     Diverged,
 }
 
+/// Where to look for a record that two replicas lack.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fallback {
+    Replica(NodeId),
+    Archive,
+    /// The third replica may have it, and is unavailable.
+    None,
+}
+
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct SlotProgress {
     /// The LSN that the items so far reach, or `None` if the slot needs a snapshot.
@@ -30,10 +39,12 @@ pub struct SlotProgress {
     pub needs_verification: bool,
     /// An upper bound of the LSNs acknowledged before the round started.
     pub target_lsn: Option<Lsn>,
-    /// The replicas that do not have the next record.
-    pub too_old_nodes: [Option<NodeId>; 2],
-    /// The remaining replica has been asked for it too.
-    pub has_asked_third_node: bool,
+    /// The distinct replicas that do not have the next record, the latest first.
+    pub too_old_nodes: [Option<NodeId>; REPLICA_COUNT],
+    /// The archive has been searched for it while the remaining replica was unavailable.
+    pub has_searched_archive: bool,
+    /// No replica is expected to supply it.
+    pub is_expired: bool,
     /// The replicas of the last two requests, the latest last.
     pub previous_nodes: [Option<NodeId>; 2],
     pub min_snapshot_lsn: Lsn,
@@ -118,24 +129,47 @@ impl SlotProgress {
         self.too_old_nodes[1].is_some() && !self.is_complete()
     }
 
-    /// Returns the third replica once. After that, or without one, no replica has the next record.
-    pub fn select_third_node(&mut self, topology: &Topology, probes: &Probes) -> Option<NodeId> {
-        let node = probes.iter_readable().map(|&(node, _)| node).find(|node| {
-            !self.too_old_nodes.contains(&Some(*node)) && !topology.storage_nodes[node].is_down
-        });
-        node.filter(|_| !std::mem::replace(&mut self.has_asked_third_node, true))
+    pub fn add_too_old_node(&mut self, node: NodeId) {
+        if !self.too_old_nodes.contains(&Some(node)) {
+            self.too_old_nodes.rotate_right(1);
+            self.too_old_nodes[0] = Some(node);
+        }
     }
 
-    /// Makes the slot take a snapshot, unless its next record has been found or is not needed.
+    /// Decides where to look for a record that two replicas lack. Only an answer of the third shows a
+    /// gap. Without one, the slot gets a snapshot if `prefers_snapshot`, and otherwise waits.
+    pub fn select_fallback(
+        &mut self,
+        topology: &Topology,
+        mut voters: impl Iterator<Item = NodeId>,
+        probes: &Probes,
+        prefers_snapshot: bool,
+    ) -> Fallback {
+        let is_candidate = |node: &NodeId| !self.too_old_nodes.contains(&Some(*node));
+        let has_candidate = voters.any(|node| is_candidate(&node));
+        let node = (probes.iter_readable().map(|&(node, _)| node))
+            .find(|node| is_candidate(node) && !topology.storage_nodes[node].is_down);
+        let is_unanswered = node.is_none() || node == self.previous_nodes[1];
+        self.is_expired = !has_candidate || prefers_snapshot && is_unanswered;
+        self.previous_nodes[1] = node;
+        match node {
+            _ if self.is_expired => Fallback::Archive,
+            Some(node) => Fallback::Replica(node),
+            None if !std::mem::replace(&mut self.has_searched_archive, true) => Fallback::Archive,
+            None => Fallback::None,
+        }
+    }
+
+    /// Makes the slot take a snapshot, unless its next record may still be found or is not needed.
     pub fn discard_expired_position(&mut self) {
-        if self.is_next_record_missing_twice() {
+        if self.is_expired && self.is_next_record_missing_twice() {
             (self.read_lsn, self.read_epoch) = (None, None);
             self.clear_too_old_nodes();
         }
     }
 
     pub fn clear_too_old_nodes(&mut self) {
-        (self.too_old_nodes, self.has_asked_third_node) = Default::default();
+        (self.too_old_nodes, self.has_searched_archive, self.is_expired) = Default::default();
     }
 
     /// Selects the replica from which to read up to `min_lsn`. Equally good ones take turns.
@@ -143,6 +177,7 @@ impl SlotProgress {
         &mut self,
         topology: &Topology,
         probes: &Probes,
+        slow_nodes: &BTreeSet<NodeId>,
         min_lsn: Lsn,
         stall: Stall,
     ) -> Option<NodeId> {
@@ -157,6 +192,7 @@ impl SlotProgress {
                 topology.storage_nodes[node].is_down && stall < Stall::Long,
                 probe.commit_lsn < min_lsn && stall >= Stall::Short,
                 self.too_old_nodes.contains(&Some(*node)),
+                slow_nodes.contains(node),
                 probe.last_lsn < min_lsn,
                 self.previous_nodes.iter().rposition(|previous| *previous == Some(*node)),
             )
@@ -238,23 +274,36 @@ mod tests {
     }
 
     #[test]
-    fn third_replica_is_asked_once_before_a_snapshot() {
-        for (is_down, expected_nodes) in [(false, &[NodeId(3)][..]), (true, &[])] {
-            let (mut topology, mut probes) = (Topology::default(), Probes::default());
-            for id in [1, 2, 3].map(NodeId) {
-                let node =
-                    StorageNode { is_down: is_down && id == NodeId(3), ..Default::default() };
-                topology.storage_nodes.insert(id, node.into());
-                probes.0.push((id, create_probe(9)));
-            }
-            let too_old_nodes = [Some(NodeId(1)), Some(NodeId(2))];
-            let mut progress =
-                SlotProgress { read_lsn: Some(4), too_old_nodes, ..SlotProgress::default() };
-            let nodes = std::iter::from_fn(|| progress.select_third_node(&topology, &probes));
-            assert_eq!(Vec::from_iter(nodes.take(2)), expected_nodes);
-            progress.discard_expired_position();
-            assert!(progress == SlotProgress::default());
+    fn only_the_answers_of_all_replicas_show_a_gap() {
+        let nodes = [1, 2, 3].map(NodeId);
+        let (mut topology, mut probes) = (Topology::default(), Probes::default());
+        for id in nodes {
+            topology.storage_nodes.insert(id, StorageNode::default().into());
+            probes.0.push((id, create_probe(9)));
         }
+        let mut progress = SlotProgress { read_lsn: Some(4), ..SlotProgress::default() };
+        for node in [nodes[0], nodes[0], nodes[1]] {
+            assert!(!progress.is_next_record_missing_twice());
+            progress.add_too_old_node(node);
+        }
+        let select = |progress: &mut SlotProgress, probes: &Probes, prefers_snapshot| {
+            let fallback =
+                progress.select_fallback(&topology, nodes.into_iter(), probes, prefers_snapshot);
+            progress.discard_expired_position();
+            (fallback, progress.read_lsn)
+        };
+        // A request can fail without an answer.
+        for prefers_snapshot in [true, false] {
+            let expected = (Fallback::Replica(nodes[2]), Some(4));
+            assert_eq!(select(&mut progress, &probes, prefers_snapshot), expected);
+        }
+        let two_probes = Probes(probes.0[..2].to_vec());
+        assert_eq!(select(&mut progress, &two_probes, false), (Fallback::Archive, Some(4)));
+        assert_eq!(select(&mut progress, &two_probes, false), (Fallback::None, Some(4)));
+        assert_eq!(select(&mut { progress }, &two_probes, true), (Fallback::Archive, None));
+        progress.add_too_old_node(nodes[2]);
+        assert_eq!(select(&mut progress, &probes, false), (Fallback::Archive, None));
+        assert!(progress == SlotProgress::default());
     }
 
     #[test]
@@ -268,17 +317,24 @@ mod tests {
         }
         let progress =
             SlotProgress { previous_nodes: [None, Some(NodeId(3))], ..SlotProgress::default() };
-        let select = |min_lsn, stall| { progress }.select_node(&topology, &probes, min_lsn, stall);
+        let select = |min_lsn, stall| {
+            { progress }.select_node(&topology, &probes, &[].into(), min_lsn, stall)
+        };
         assert_eq!(select(3, Stall::None), Some(NodeId(2)));
         assert_eq!(select(9, Stall::None), Some(NodeId(3)));
         assert_eq!(select(9, Stall::Short), Some(NodeId(3)));
         assert_eq!(select(9, Stall::Long), Some(NodeId(1)));
+        let slow_nodes = [NodeId(3)].into();
+        let select = |stall| { progress }.select_node(&topology, &probes, &slow_nodes, 9, stall);
+        assert_eq!([Stall::None, Stall::Short].map(select), [2, 3].map(|id| Some(NodeId(id))));
 
         let mut progress = SlotProgress::default();
-        let nodes = [(); 4].map(|()| progress.select_node(&topology, &probes, 0, Stall::Long));
+        let nodes =
+            [(); 4].map(|()| progress.select_node(&topology, &probes, &[].into(), 0, Stall::Long));
         assert_eq!(nodes, [1, 2, 3, 1].map(|id| Some(NodeId(id))));
         probes.0[0].1.commit_lsn = 8;
-        let nodes = [(); 2].map(|()| progress.select_node(&topology, &probes, 9, Stall::Long));
+        let nodes =
+            [(); 2].map(|()| progress.select_node(&topology, &probes, &[].into(), 9, Stall::Long));
         assert_eq!(nodes, [Some(NodeId(3)); 2]);
     }
 }

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tercet_archive::{Item, LogRecord, Position};
+use tercet_cluster::Placement;
 use tercet_log::{Lsn, NodeId, Slot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::copier::Copier;
-use crate::progress::{SlotProgress, Slots, Stall};
+use crate::copier::{Copier, RequestKind};
+use crate::progress::{Fallback, SlotProgress, Slots, Stall};
 use crate::tail::Tail;
 use crate::{Cut, Source};
 
@@ -21,6 +22,10 @@ pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A record that has not committed after this time may belong to a slot without an owner.
 const COMMIT_TIMEOUT: Duration = Duration::from_millis(50);
 const LOG_READ_INTERVAL: Duration = Duration::from_secs(2);
+/// All slots wait for an attempt's slowest request. The timeout doubles whenever it has ended one, since
+/// the other replicas may need as long.
+const INITIAL_LOG_TIMEOUT: Duration = Duration::from_secs(4);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -110,6 +115,21 @@ pub struct Round<T> {
     pub tail_items: Vec<Item>,
 }
 
+/// What one attempt of a round may do.
+#[derive(Clone, Copy)]
+struct Attempt<'a> {
+    options: &'a RoundOptions,
+    stall: Stall,
+    log_timeout: Duration,
+}
+
+#[derive(Default)]
+struct AttemptResult {
+    /// No available replica has their next records.
+    expired_slots: BTreeSet<Slot>,
+    has_timed_out: bool,
+}
+
 impl Source {
     /// Returns the positions between the writes that were acknowledged before this call and those that start
     /// after it. A slot without an owner can have an earlier one.
@@ -148,6 +168,7 @@ impl Source {
         };
         let mut slots: Slots = positions.iter().map(start_slot).collect();
         let (mut previous_count, mut progress_time) = (usize::MAX, Instant::now());
+        let (mut log_timeout, mut warning_time) = (INITIAL_LOG_TIMEOUT, progress_time);
         loop {
             let mut pending: Vec<Slot> = slots
                 .iter()
@@ -162,12 +183,21 @@ impl Source {
                 let timeout = self.retry_timeout;
                 let cause = match slots[first_slot].target_lsn {
                     None => "too few of its replicas answer and are verified",
+                    Some(_) if slots[first_slot].is_next_record_missing_twice() => {
+                        "two replicas lack its next record, and the third is unavailable"
+                    }
                     Some(_) => "no replica serves its last records, or no compute node owns it",
                 };
                 ensure!(
                     progress_time.elapsed() < timeout,
                     "{pending_count} slots, such as slot {first_slot}, could not be read from a quorum of storage nodes within {timeout:?}: {cause}"
                 );
+                if warning_time.max(progress_time).elapsed() >= WARNING_INTERVAL {
+                    warning_time = Instant::now();
+                    tracing::warn!(
+                        "{pending_count} slots, such as slot {first_slot}, make no progress: {cause}"
+                    );
+                }
                 sleep(progress_time.elapsed().clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)).await;
             }
             let stall = match progress_time.elapsed() {
@@ -183,9 +213,12 @@ impl Source {
                 let open_slots = slots.iter().filter(|(_, progress)| !progress.has_tail);
                 pending = open_slots.map(|(&slot, _)| slot).collect();
             }
-            let expired_slots = self
-                .run_attempt(options, stall, &pending, &mut slots, &create_sink, &mut round)
-                .await?;
+            let attempt = Attempt { options, stall, log_timeout };
+            let AttemptResult { expired_slots, has_timed_out } =
+                self.run_attempt(attempt, &pending, &mut slots, &create_sink, &mut round).await?;
+            if has_timed_out {
+                (log_timeout, progress_time) = (log_timeout.saturating_mul(2), Instant::now());
+            }
             if !expired_slots.is_empty() {
                 let sink = create_sink();
                 round
@@ -201,7 +234,7 @@ impl Source {
         Ok(round)
     }
 
-    /// Advances `expired_slots` from the archive. Those that it cannot advance need snapshots.
+    /// Advances `expired_slots` from the archive. Those that it cannot advance may need snapshots.
     async fn recover_slots<S: ItemSink>(
         &self,
         options: &RoundOptions,
@@ -224,17 +257,15 @@ impl Source {
         Ok(output)
     }
 
-    /// Reads each pending slot from one replica, with one request per storage node and kind. Returns the
-    /// slots whose next record no replica has.
+    /// Reads each pending slot from one replica, with one request per storage node and kind.
     async fn run_attempt<S: ItemSink>(
         &self,
-        options: &RoundOptions,
-        stall: Stall,
+        Attempt { options, stall, log_timeout }: Attempt<'_>,
         pending: &[Slot],
         slots: &mut Slots,
         create_sink: impl Fn() -> S,
         round: &mut Round<S::Output>,
-    ) -> Result<BTreeSet<Slot>> {
+    ) -> Result<AttemptResult> {
         let topology = self.controller.get_topology();
         ensure!(
             topology.cluster_id == self.cluster_id,
@@ -243,7 +274,7 @@ impl Source {
         );
         let mut requests: BTreeMap<(NodeId, bool), Slots> = BTreeMap::new();
         let mut tails_by_node: BTreeMap<NodeId, BTreeMap<Slot, Tail>> = BTreeMap::new();
-        let mut expired_slots = BTreeSet::new();
+        let (mut result, slow_nodes) = (AttemptResult::default(), self.slow_nodes.list_nodes());
         let awaits_all = slots.values().any(SlotProgress::is_next_record_missing_twice);
         for (slot, probes) in self.probe_slots(&topology, pending, awaits_all).await {
             let (Some(progress), Some(end)) = (slots.get_mut(&slot), probes.find_log_end()) else {
@@ -274,7 +305,8 @@ impl Source {
                 if let Some(read_lsn) = progress.read_lsn.filter(|&lsn| lsn >= min_lsn) {
                     let mut holders = probes;
                     holders.0.retain(|(_, probe)| probe.get_last_position() == end);
-                    let selected_node = progress.select_node(&topology, &holders, 0, stall);
+                    let selected_node =
+                        progress.select_node(&topology, &holders, &slow_nodes, 0, stall);
                     let mut holders = holders.0.into_iter();
                     if let Some((node, probe)) =
                         holders.find(|(node, _)| Some(*node) == selected_node)
@@ -286,11 +318,20 @@ impl Source {
                 }
             }
             let node = if progress.is_next_record_missing_twice() {
-                let node = progress.select_third_node(&topology, &probes);
-                expired_slots.extend(node.is_none().then_some(slot));
-                node
+                // A round that has snapshots loses nothing by another, and a wait could expire more logs.
+                let prefers_snapshot =
+                    options.takes_snapshots && (stall == Stall::Long || round.has_snapshots);
+                let voters = topology.slots.get(slot).into_iter().flat_map(Placement::iter_voters);
+                match progress.select_fallback(&topology, voters, &probes, prefers_snapshot) {
+                    Fallback::Replica(node) => Some(node),
+                    Fallback::Archive => {
+                        result.expired_slots.insert(slot);
+                        None
+                    }
+                    Fallback::None => None,
+                }
             } else {
-                progress.select_node(&topology, &probes, min_lsn, stall)
+                progress.select_node(&topology, &probes, &slow_nodes, min_lsn, stall)
             };
             if let Some(node) = node {
                 progress.min_snapshot_lsn = min_lsn;
@@ -307,11 +348,14 @@ impl Source {
         let cut = options.cut.clone().filter(|_| !round.has_snapshots);
         let mut tasks = JoinSet::new();
         for ((node, is_snapshot), slots) in requests {
+            let kind = match is_snapshot {
+                true => RequestKind::Snapshots { pause_interval: options.log_read_interval },
+                false => RequestKind::Log { timeout: log_timeout },
+            };
             tasks.spawn(Copier::new(node, slots, cut.clone()).copy_slots(
                 self.clone(),
                 topology.clone(),
-                is_snapshot,
-                options.log_read_interval,
+                kind,
                 create_sink(),
             ));
         }
@@ -328,11 +372,12 @@ impl Source {
                 Err(error) => tracing::warn!(%node, "cannot read from a storage node: {error:#}"),
             }
         }
-        while let Some(result) = tasks.join_next().await {
-            let (progress, output) = result??;
-            slots.extend(progress);
-            round.outputs.push(output);
+        while let Some(copy) = tasks.join_next().await {
+            let copy = copy??;
+            slots.extend(copy.slots);
+            round.outputs.push(copy.output);
+            result.has_timed_out |= copy.has_timed_out;
         }
-        Ok(expired_slots)
+        Ok(result)
     }
 }

@@ -21,6 +21,8 @@ use tercet_net::{Connection, Network, Service};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
+use crate::slow_nodes::SlowNodes;
+
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A storage node is silent while it folds a large list or searches its WAL.
@@ -40,6 +42,7 @@ pub struct Source {
     pub archive: Option<Location>,
     /// When a fetch from each storage node last failed.
     pub fetch_failure_times: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
+    pub slow_nodes: SlowNodes,
     /// The readings of the clocks that found the time disputed.
     pub dispute_count: Arc<AtomicU64>,
 }
@@ -90,6 +93,7 @@ impl Source {
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
             archive: None,
             fetch_failure_times: Arc::default(),
+            slow_nodes: SlowNodes::default(),
             dispute_count: Arc::default(),
         }
     }

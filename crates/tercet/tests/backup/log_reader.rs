@@ -5,13 +5,14 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::Result;
+use tercet_archive::format::get_slot_group;
 use tercet_archive::{Location, LocationArgs, LocationOptions, apply_effects};
 use tercet_data::{KeyHasher, SlotTable, ValueView};
 use tercet_log::Slot;
 use tercet_net::NetworkConfig;
 use tercet_reader::{Batch, Follower, LogGap, Position, Source};
 use tercet_resp::hash_slot;
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Proxy, Role, wait_until};
 use tokio::runtime::Runtime;
 use tokio::time::{Instant, timeout};
 
@@ -132,6 +133,33 @@ fn follower_is_complete_through_failures() {
     }
     cluster.kill(cluster.find_owner("counter:0"));
     write_and_check();
+}
+
+/// The slow replica keeps answering, and would need 160 s for each slot.
+#[test]
+fn slow_replica_is_left_for_another() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let nodes = cluster.find_nodes(Role::Storage);
+    let _proxy = Proxy::insert_before_node(&mut cluster, nodes[0], 100_000.0);
+    let (mut client, mut consumer) = (cluster.connect(), Consumer::connect(&cluster));
+    // Replicas take turns by group, so each gets some of these slots.
+    let keys = Vec::from_iter((0..2).map(|remainder| {
+        let mut keys = (0..).map(|index| format!("key:{index}"));
+        keys.find(|key| get_slot_group(hash_slot(key.as_bytes())) % 2 == remainder).unwrap()
+    }));
+    consumer.positions.retain(|&slot, _| keys.iter().any(|key| hash_slot(key.as_bytes()) == slot));
+    for key in &keys {
+        (0..160).for_each(|_| _ = client.call_until_success(["SET", key, &"x".repeat(100_000)]));
+        client.call_until_success(["SET", key, "last"]);
+    }
+    let is_ready = || cluster.node(nodes[0]).fetch_path("/ready").contains(" 200 ");
+    wait_until("/ready", DEFAULT_TIMEOUT, is_ready);
+    // The slow replica is among the first two that answer.
+    cluster.pause(nodes[2]);
+    consumer.apply_batch().unwrap();
+    cluster.resume(nodes[2]);
+    consumer.catch_up().unwrap();
+    keys.iter().for_each(|key| assert_eq!(consumer.get_string(key).unwrap(), "last"));
 }
 
 #[test]
