@@ -45,11 +45,11 @@ async fn check_files(args: &ImportArgs, client: &ClusterClient) -> Result<Librar
     let expiry_time_ms = client.read_time_ms().await?;
     let slots = Arc::new(args.part.list_slots());
     let check_key = move |key: &[u8]| check_slot((*slots).as_ref(), hash_slot(key));
-    if args.overwrite {
-        return check_keys(&args.rdb, expiry_time_ms, check_key).await;
-    }
     // A pipe can be read only once.
     let paths = Vec::from_iter(args.rdb.iter().filter(|path| path.is_file()).cloned());
+    if args.overwrite {
+        return check_keys(&paths, expiry_time_ms, check_key).await;
+    }
     let hashes = Arc::new(KeyHashes::default());
     let reader_hashes = hashes.clone();
     let add_key = move |key: &[u8]| {

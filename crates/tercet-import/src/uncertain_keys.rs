@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use parking_lot::{Mutex, MutexGuard};
-use tercet_commands::{KeyFlags, resolve_command};
+use tercet_commands::{CommandSpec, KeyFlags, resolve_command};
 use tercet_loader::{BATCH_BYTES, ClusterClient, UnconfirmedKeys, check_transient_errors};
 use tercet_migration::rdb_input::read_snapshot;
 use tercet_migration::topology::Shard;
@@ -35,8 +35,11 @@ fn has_uncertain_result(name: &str, arguments: &[&[u8]], source: SourceState) ->
     let has_word =
         |word: &[u8]| arguments.iter().any(|argument| argument.eq_ignore_ascii_case(word));
     match name {
-        // The order of ties is unspecified. See also `rewrite_sort_patterns`.
-        "sort" => has_word(b"BY") || has_word(b"GET") && source.is_standalone,
+        // The order of ties is unspecified, and a pattern can name an expired field. See also
+        // `rewrite_sort_patterns`.
+        "sort" => has_word(b"BY") || has_word(b"GET"),
+        // Redis replicates an approximate trim with these options as one that removes less.
+        "xadd" | "xtrim" => has_word(b"MINID") && (has_word(b"ACKED") || has_word(b"DELREF")),
         "geosearchstore" | "georadius" | "georadiusbymember" => has_word(b"COUNT"),
         // A lexical range is unspecified unless all scores are equal.
         "zremrangebylex" => true,
@@ -80,7 +83,9 @@ impl UncertainKeys {
 
     fn lock_states(&self) -> MutexGuard<'_, BTreeMap<Vec<u8>, KeyState>> {
         let mut states = self.states.lock();
-        states.extend(self.unconfirmed_keys.lock().drain(..).map(|key| (key, KeyState::Pending)));
+        states.extend(
+            self.unconfirmed_keys.take_new_keys().into_iter().map(|key| (key, KeyState::Pending)),
+        );
         states
     }
 
@@ -89,23 +94,35 @@ impl UncertainKeys {
         let Ok(spec) = resolve_command(arguments) else { return false };
         let may_lack_key =
             source.is_valkey && self.expiring_hashes.lock().check_command(spec, arguments);
-        let mut states = self.lock_states();
         if matches!(spec.name, "del" | "unlink") {
+            let mut states = self.lock_states();
             for key in spec.get_keys(arguments) {
                 if states.remove(key) == Some(KeyState::Fetching) {
                     states.insert(key.to_vec(), KeyState::Pending);
                 }
             }
-        } else if may_lack_key
-            || has_uncertain_result(spec.name, arguments, source)
-            || spec.get_keys(arguments).any(|key| states.contains_key(key))
-        {
-            let keys = spec.get_keys_with_flags(arguments);
-            let written_keys = keys.filter(|(_, flags)| !flags.contains(KeyFlags::RO));
-            states.extend(written_keys.map(|(key, _)| (key.to_vec(), KeyState::Pending)));
-            return true;
+            return false;
         }
-        false
+        let is_uncertain = may_lack_key || has_uncertain_result(spec.name, arguments, source);
+        self.add_written_keys(spec, arguments, is_uncertain)
+    }
+
+    /// Adds the keys that a command writes, if it `is_uncertain` or has an uncertain key. Returns
+    /// whether that is so.
+    pub fn add_written_keys(
+        &self,
+        spec: &CommandSpec,
+        arguments: &[&[u8]],
+        is_uncertain: bool,
+    ) -> bool {
+        let mut states = self.lock_states();
+        if !is_uncertain && !spec.get_keys(arguments).any(|key| states.contains_key(key)) {
+            return false;
+        }
+        let keys = spec.get_keys_with_flags(arguments);
+        let written_keys = keys.filter(|(_, flags)| !flags.contains(KeyFlags::RO));
+        states.extend(written_keys.map(|(key, _)| (key.to_vec(), KeyState::Pending)));
+        true
     }
 
     pub fn add_key(&self, key: &[u8]) {
@@ -204,6 +221,22 @@ pub async fn find_equal_hashes(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The end-to-end tests have no Redis 8.8.
+    #[test]
+    fn trim_by_id_that_depends_on_consumer_groups_is_uncertain() {
+        let keys = UncertainKeys::new(UnconfirmedKeys::default());
+        for command in [
+            "XTRIM a MINID = 1-0 ACKED",
+            "XADD b DELREF MINID = 1-0 11-0 field value",
+            "XTRIM c MINID = 1-0",
+            "XTRIM d MAXLEN = 1 ACKED",
+        ] {
+            let arguments = Vec::from_iter(command.split(' ').map(str::as_bytes));
+            keys.record_command(&arguments, SourceState::default());
+        }
+        assert_eq!(keys.start_fetch(), [b"a", b"b"]);
+    }
 
     /// Redis 7.2, which the end-to-end tests use, has no field deadlines.
     #[test]

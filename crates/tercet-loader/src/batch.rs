@@ -17,6 +17,8 @@ pub enum Write {
     Extend { deadline_ms: Option<u64>, is_commutative: bool },
     /// The data is a RESP request.
     Command,
+    /// A command that a source has executed. If it fails, its keys become unconfirmed.
+    ReplayedCommand,
     /// A command that may fail, because the caller replaces its keys afterwards.
     UncertainCommand,
 }
@@ -97,7 +99,7 @@ impl Batch {
     }
 
     pub fn may_fail(&self, write_index: usize) -> bool {
-        self.items[write_index].write == Write::UncertainCommand
+        matches!(self.items[write_index].write, Write::ReplayedCommand | Write::UncertainCommand)
     }
 
     pub fn get_key(&self, write_index: usize) -> &[u8] {
@@ -109,16 +111,17 @@ impl Batch {
         writes.map(|(_, key, _)| key).collect()
     }
 
-    /// Returns every key of every [`Write::Command`].
-    pub fn list_command_keys(&self) -> Result<Vec<Vec<u8>>> {
-        let mut keys = Vec::new();
-        for (_, _, request) in self.iter_writes().filter(|(write, ..)| *write == Write::Command) {
-            let mut parser = RequestParser::default();
-            let request = parser.parse(request)?.context("a queued request is truncated")?;
-            let spec = resolve_command(&request.arguments)?;
-            keys.extend(spec.get_keys(&request.arguments).map(<[u8]>::to_vec));
+    /// Calls `visit` with the index, the kind and the keys of each command whose result is relied on.
+    pub fn visit_commands(&self, mut visit: impl FnMut(usize, Write, &[&[u8]])) -> Result<()> {
+        for (index, (write, _, request)) in self.iter_writes().enumerate() {
+            if matches!(write, Write::Command | Write::ReplayedCommand) {
+                let mut parser = RequestParser::default();
+                let request = parser.parse(request)?.context("a queued request is truncated")?;
+                let spec = resolve_command(&request.arguments)?;
+                visit(index, write, &Vec::from_iter(spec.get_keys(&request.arguments)));
+            }
         }
-        Ok(keys)
+        Ok(())
     }
 
     /// Fails if RESTORE refuses one of the values.
@@ -152,7 +155,9 @@ impl Batch {
                 Write::Extend { deadline_ms, .. } => {
                     pipeline.add_elements(key, &decode_data(key, data)?, deadline_ms);
                 }
-                Write::Command | Write::UncertainCommand => pipeline.add_request(data),
+                Write::Command | Write::ReplayedCommand | Write::UncertainCommand => {
+                    pipeline.add_request(data)
+                }
             }
         }
         Ok(command_indexes)

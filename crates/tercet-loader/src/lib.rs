@@ -18,6 +18,7 @@ mod replacement;
 mod slot_map;
 mod stop_signals;
 mod stream_commands;
+mod unconfirmed_keys;
 mod writer;
 
 pub use batch::Write;
@@ -34,7 +35,8 @@ pub use queue::{BATCH_BYTES, WriteQueue};
 pub use replacement::ReplacementWriter;
 pub use stop_signals::StopSignals;
 pub use stream_commands::format_stream_id;
-pub use writer::{UnconfirmedKeys, format_export_marker_key, is_marker};
+pub use unconfirmed_keys::UnconfirmedKeys;
+pub use writer::{format_export_marker_key, is_marker};
 
 /// Quotes untrusted bytes for a message.
 pub fn quote_bytes(bytes: &[u8]) -> String {

@@ -1,6 +1,6 @@
 //! Encoded commands for one slot.
 
-use tercet_rdb::{Dialect, RdbValue, ValueFormat};
+use tercet_rdb::{Dialect, MAX_FIELD_DEADLINE_MS, RdbValue, ValueFormat};
 use tercet_resp::{DoubleBuffer, Protocol, ReplyWriter, encode_request};
 
 use crate::document_commands::MAX_TEXT_RATIO;
@@ -221,7 +221,7 @@ impl Pipeline {
                         self.add_deadline(
                             b"HPEXPIREAT",
                             key,
-                            field.deadline_ms,
+                            field.deadline_ms.min(Some(MAX_FIELD_DEADLINE_MS)),
                             &[b"FIELDS", b"1", &field.name],
                         );
                     }

@@ -109,7 +109,7 @@ mod tests {
         ReplacementWriter::new(&queue).replace_key(b"key", &RdbValue::Hash(fields), Some(2));
         let mut command_counts = Vec::new();
         while let Some((permit, batch)) = queue.take_batch().now_or_never() {
-            command_counts.push(batch.list_command_keys().unwrap().len());
+            command_counts.push(batch.count_writes());
             queue.complete_batch(permit, &batch);
         }
         // DEL, and then three times HSET, two HPEXPIREAT and PEXPIREAT.

@@ -21,7 +21,10 @@ use tercet_resp::{Value, find_slot_tag, hash_slot};
 use crate::batch::Batch;
 use crate::guard::Guard;
 use crate::queue::{BATCH_BYTES, WritePermit, WriteQueue};
-use crate::{ClusterClient, Connection, Pipeline, Retry, check_transient_errors, quote_bytes};
+use crate::{
+    ClusterClient, Connection, Pipeline, Retry, UnconfirmedKeys, check_transient_errors,
+    quote_bytes,
+};
 
 pub(crate) const MARKER_PREFIX: &str = "tercet-import:";
 const EXPORT_MARKER_PREFIX: &str = "tercet-export:";
@@ -211,9 +214,6 @@ impl Transaction {
     }
 }
 
-/// The keys of commands whose reply was lost, and which the cluster may therefore have refused.
-pub type UnconfirmedKeys = Arc<Mutex<Vec<Vec<u8>>>>;
-
 pub struct SlotWriter {
     pub client: ClusterClient,
     pub markers: Arc<Markers>,
@@ -254,7 +254,8 @@ impl SlotWriter {
         })?;
         let failure = match outcome {
             Outcome::LostReply => {
-                self.unconfirmed_keys.lock().extend(batch.list_command_keys()?);
+                let indexes = Vec::from_iter(0..batch.count_writes());
+                self.unconfirmed_keys.record_batch(permit.slot, batch, &indexes)?;
                 return batch.check_values();
             }
             // A short command, such as BITOP, can log a large value.
@@ -270,6 +271,8 @@ impl SlotWriter {
             }
             Outcome::Refused(index, error) => Some((index, error)),
             Outcome::Executed(errors) => {
+                let indexes = Vec::from_iter(errors.iter().map(|error| find_write_index(error.0)));
+                self.unconfirmed_keys.record_batch(permit.slot, batch, &indexes)?;
                 errors.into_iter().find(|&(index, _)| !batch.may_fail(find_write_index(index)))
             }
         };

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, bail};
 use tercet_commands::resolve_command;
+use tercet_migration::rdb_input::check_database;
 use tercet_migration::topology::RESHARDING_ERROR;
 use tercet_resp::encode_request;
 
@@ -64,6 +65,14 @@ pub fn translate_command(
         "select" => return Ok(CommandKind::Select(str::from_utf8(arguments[1])?.parse()?)),
         "flushall" | "flushdb" => return Ok(CommandKind::Flush),
         "xadd" if is_duplicate_entry(arguments) => return Ok(CommandKind::Control),
+        "copy" => {
+            // Tercet's own error would pass, since the result of COPY can be uncertain.
+            for pair in arguments[3..].windows(2).filter(|pair| pair[0].eq_ignore_ascii_case(b"DB"))
+            {
+                check_database(str::from_utf8(pair[1])?.parse()?)?;
+            }
+            CommandKind::Write
+        }
         "del" | "unlink" | "hdel" | "pfcount" => CommandKind::Deletion,
         _ => CommandKind::Write,
     };
@@ -199,7 +208,13 @@ mod tests {
 
     #[test]
     fn refuses_writes_that_it_cannot_apply() {
-        for command in ["BF.ADD a 1", "SWAPDB 0 1", "EVAL return 1 a", "EVALSHA 0 1 a"] {
+        for command in [
+            "BF.ADD a 1",
+            "SWAPDB 0 1",
+            "COPY a a REPLACE db 1",
+            "EVAL return 1 a",
+            "EVALSHA 0 1 a",
+        ] {
             assert!(translate_text(command).is_err(), "{command}");
         }
     }

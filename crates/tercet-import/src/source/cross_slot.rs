@@ -29,6 +29,8 @@ pub fn queue_cross_slot_command(
         sink.wait_for_commits().await;
         sink.client.execute_pipelines(&queries).await
     })?;
+    // One of those writes can have made a key uncertain.
+    let is_uncertain = sink.uncertain_keys.add_written_keys(spec, arguments, is_uncertain);
 
     // As in the cluster, no key expires by itself.
     let (mut table, now_ms) = (SlotTable::new(KeyHasher::new(rand::random())), sink.expiry_time_ms);

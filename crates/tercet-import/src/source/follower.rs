@@ -267,7 +267,7 @@ impl Follower {
             self.sink.uncertain_keys.add_key(key);
         }
         let is_uncertain = self.sink.uncertain_keys.record_command(arguments, source);
-        let write = if is_uncertain { Write::UncertainCommand } else { Write::Command };
+        let write = if is_uncertain { Write::UncertainCommand } else { Write::ReplayedCommand };
         let sort_arguments =
             source.is_standalone.then(|| rewrite_sort_patterns(arguments)).flatten();
         let mut sort_request = Vec::new();

@@ -17,10 +17,14 @@ fn iter_targets<'a>(
 /// Whether Tercet can get another document from the JSON write `name` than the source did.
 pub fn has_uncertain_result(name: &str, arguments: &[&[u8]], source: SourceState) -> bool {
     let is_negative = |argument: &&[u8]| argument.starts_with(b"-");
-    iter_targets(name, arguments).any(|(_, path)| {
+    iter_targets(name, arguments).any(|(_, text)| {
         // Filters, and the order and overlap of matches, differ between all three.
-        let Some(path) = Path::parse(path).ok().filter(Path::is_singular) else { return true };
+        let Some(path) = Path::parse(text).ok().filter(Path::is_singular) else { return true };
         match (name, source.is_valkey) {
+            // Valkey reads `$n` as `$.n`, and Tercet as the member `$n`.
+            _ if path.is_legacy() && text.starts_with(b"$") => true,
+            // Valkey computes with floats, and stores an integral result as an integer.
+            ("json.numincrby" | "json.nummultby", true) => true,
             // Valkey also clears strings and booleans, and counts no index from the end.
             ("json.clear", true) => true,
             ("json.arrtrim", true) => arguments[3..].iter().any(is_negative),
@@ -61,7 +65,9 @@ mod tests {
     fn only_commands_that_differ_are_uncertain() {
         for (command, expected_for_redis, expected_for_valkey) in [
             ("json.set k $.a[0] 1 NX", false, false),
-            ("json.numincrby k a.b 1", false, false),
+            ("json.numincrby k a.b 1", false, true),
+            ("json.nummultby k $.n 1.5", false, true),
+            ("json.set k $n 1", true, true),
             ("json.del k", false, false),
             ("json.del k $.a.b", false, false),
             ("json.del k $.a", true, false),

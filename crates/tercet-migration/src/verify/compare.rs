@@ -1,5 +1,6 @@
 //! Comparison of two versions of a key, independent of encoding and of unspecified order.
 
+use tercet_data::json::{Collection, Item, Value};
 use tercet_data::stream::{ConsumerGroup, Delivery, Stream, StreamId};
 use tercet_rdb::{HashField, MAX_REDIS_FIELD_DEADLINE_MS, RdbValue};
 
@@ -79,7 +80,7 @@ impl Comparison {
             (SortedSet(peer), SortedSet(tercet)) => peer == tercet,
             (Hash(peer), Hash(tercet)) => are_all_equal(peer, tercet, are_fields_equal),
             (Stream(peer), Stream(tercet)) => are_streams_equal(peer, tercet),
-            (Json(peer), Json(tercet)) => peer.as_value() == tercet.as_value(),
+            (Json(peer), Json(tercet)) => are_documents_equal(peer.as_value(), tercet.as_value()),
             _ => false,
         }
     }
@@ -93,6 +94,25 @@ fn are_all_equal<I: IntoIterator>(
     let mut tercet = tercet.into_iter();
     peer.into_iter().all(|item| tercet.next().is_some_and(|other| are_equal(item, other)))
         && tercet.next().is_none()
+}
+
+/// Unlike `==`, it distinguishes 1 from 1.0, as JSON.GET and JSON.TYPE do.
+fn are_documents_equal(peer: Value, tercet: Value) -> bool {
+    // The sort is stable, and an array's elements have no names.
+    fn sort_items(items: Collection<'_>) -> Vec<Item<'_>> {
+        let mut items = Vec::from_iter(items.iter());
+        items.sort_by_key(|item| item.name);
+        items
+    }
+    peer.type_name() == tercet.type_name()
+        && match peer.as_collection().zip(tercet.as_collection()) {
+            Some((peer, tercet)) => {
+                are_all_equal(sort_items(peer), sort_items(tercet), |left, right| {
+                    left.name == right.name && are_documents_equal(left.value, right.value)
+                })
+            }
+            None => peer == tercet,
+        }
 }
 
 /// Redis does not replicate that a consumer has read its pending entries again, so it can be
@@ -121,4 +141,30 @@ fn are_streams_equal(peer: &Stream, tercet: &Stream) -> bool {
         && are_all_equal(peer.get_groups(), tercet.get_groups(), |left, right| {
             left.0 == right.0 && are_groups_equal(left.1, right.1)
         })
+}
+
+#[cfg(test)]
+mod tests {
+    use tercet_data::json::PackedValue;
+
+    use super::*;
+
+    #[test]
+    fn documents_differ_by_the_type_of_a_number_but_not_by_the_order_of_members() {
+        let comparison =
+            Comparison { direction: Direction::Import, expiry_time_ms: 0, ttl_tolerance_ms: 0 };
+        let parse =
+            |text: &str| Some((RdbValue::Json(PackedValue::parse(text.as_bytes()).unwrap()), None));
+        for (text, is_equal) in [
+            (r#"{"b":[1,2.5],"a":300}"#, true),
+            (r#"{"a":300.0,"b":[1,2.5]}"#, false),
+            (r#"{"a":300,"b":[1.0,2.5]}"#, false),
+            (r#"{"a":300,"b":[2.5,1]}"#, false),
+            (r#"{"a":300,"c":[1,2.5]}"#, false),
+        ] {
+            let difference =
+                comparison.find_difference(parse(r#"{"a":300,"b":[1,2.5]}"#), parse(text));
+            assert_eq!(difference.is_none(), is_equal, "{text}");
+        }
+    }
 }

@@ -18,6 +18,7 @@ pub use compare::Version;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tercet_loader::{ClusterClient, Pipeline, is_marker, quote_bytes};
+use tercet_rdb::{RdbError, decode_payload};
 use tercet_resp::{SLOT_COUNT, Value, hash_slot};
 use tokio::sync::mpsc;
 
@@ -120,9 +121,11 @@ pub fn build_version_query(key: &[u8]) -> Pipeline {
 pub fn parse_version(replies: &[Value]) -> Result<Option<Version>> {
     match replies {
         [Value::Null, _] | [_, Value::Integer(-2)] => Ok(None),
-        [Value::Bulk(payload), Value::Integer(deadline_ms)] => {
-            Ok(Some((tercet_rdb::decode_payload(payload)?, (*deadline_ms).try_into().ok())))
-        }
+        [Value::Bulk(payload), Value::Integer(deadline_ms)] => match decode_payload(payload) {
+            // Valkey's COPY of a hash whose fields have all expired creates one.
+            Err(RdbError::EmptyCollection) => Ok(None),
+            value => Ok(Some((value?, (*deadline_ms).try_into().ok()))),
+        },
         _ => bail!("{}", replies.iter().find_map(Value::as_error).unwrap_or("unexpected reply")),
     }
 }

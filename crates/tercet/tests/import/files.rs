@@ -110,6 +110,18 @@ fn write_file(cluster: &Cluster, name: &str, entries: &[&[u8]]) -> String {
 }
 
 #[test]
+fn overwrite_reads_a_pipe_once() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    let contents = std::fs::read(write_file(&cluster, "dump.rdb", &[b"\0\x01k\x01v"])).unwrap();
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    std::io::Write::write_all(&mut writer, &contents).unwrap();
+    drop(writer);
+    let mut import = cluster.build_command(&["import", "--rdb", "/dev/stdin", "--overwrite"]);
+    assert!(import.stdin(reader).status().unwrap().success());
+    assert_eq!(call_all(&mut cluster.connect(), &["GET k"]), ["v".into()]);
+}
+
+#[test]
 fn skips_the_empty_collections_and_list_nodes_that_valkey_skips() {
     let cluster = Cluster::start();
     let mut entries = Vec::new();

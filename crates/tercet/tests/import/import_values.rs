@@ -148,6 +148,39 @@ fn cut_over_copies_results_of_ties_and_expired_fields() {
 }
 
 #[test]
+fn sort_does_not_store_a_field_that_has_expired_on_the_source() {
+    let (mut cluster, mut client, server, mut source) =
+        start_both_sides(&["--enable-debug-command", "yes"]);
+    let importer = Migration::start_import(&mut cluster, &[&server.address()]);
+    call_all(
+        &mut source,
+        &["DEBUG SET-ACTIVE-EXPIRE 0", "RPUSH {a}ids 1", "HSET {a}1 old 5 live 1"],
+    );
+    call_all(&mut source, &["HPEXPIRE {a}1 50 FIELDS 1 old"]);
+    wait_for_reply(&mut source, "HGET {a}1 old", Value::Null);
+    call_all(&mut source, &["SORT {a}ids GET {a}*->old STORE {a}result"]);
+    importer.cut_over();
+    assert_eq!(call_all(&mut client, &["LINDEX {a}result 0"]), ["".into()]);
+}
+
+#[test]
+fn cut_over_copies_the_keys_of_a_refused_command_and_their_copies() {
+    let (mut cluster, mut client, server, mut source) = start_both_sides(&[]);
+    let importer = Migration::start_import(&mut cluster, &[&server.address()]);
+    // The effects of one script are queued before the first one fails.
+    let script = "
+        redis.call('BITFIELD', '{a}old', 'OVERFLOW', 'FAIL', 'INCRBY', 'u4', 0, 16)
+        redis.call('RENAME', '{a}old', '{a}new')
+        redis.call('BITOP', 'NOT', '{a}inverse', '{a}new')
+        redis.call('HSET', '{a}hash', 'field', string.rep('x', 300000))
+        redis.call('HPEXPIREAT', '{a}hash', '4611686018427387904', 'FIELDS', 1, 'field')";
+    source.call_until_success(["EVAL", script, "1", "{a}old"]);
+    importer.cut_over();
+    assert_eq!(call_all(&mut client, &["STRLEN {a}inverse"]), [1.into()]);
+    cluster.run_command(&["import", "--verify", "--source", &server.address()]);
+}
+
+#[test]
 fn sort_with_patterns_of_other_slots_is_imported_without_access_to_keys() {
     let (mut cluster, server) = (Cluster::builder().compute_nodes(1).start(), start_server());
     let mut source = server.connect();
