@@ -15,7 +15,7 @@ The complete time is in the marker of an exporter's first slot. In every marker 
 
 ## Expiry
 
-If the standby expired keys itself, a renewal in flight would find its key gone. Its clock therefore stands still, as during an import, and only the source's deletions expire keys. TTL replies use the real time.
+If the standby expired keys itself, a renewal in flight would find its key gone. Its clock therefore stands still, as during an import, and only the source's deletions expire keys. Reads [use the real time](fixes/standby-serves-expired-keys.md).
 `PFCOUNT` is a read that writes its cache, which would make later deltas wrong, so it does not store it on a standby.
 
 ## The role
@@ -33,6 +33,7 @@ Writes get `ERR`, not `READONLY`: go-redis repeats a command after `READONLY`, w
 
 Comparing the standby's complete time with the time of the command would trust two regions' clocks, and a client that still writes would lose its writes silently. So the source is demoted first, and a request to each slot
 waits for its last commit. An exporter that has seen the demotion marks its next complete time as final. A promotion accepts only a mark that was written while it waited, since the source can be promoted again.
+That was not enough: see [the handover](standby-handover.md).
 
 **Found by following the manual with the wrong `--controllers`:** `tercet demote` accepted the standby, which ended the export. The promotion that followed then waited for nothing,
 so a planned failover could lose writes. Demoting a standby now needs `--abandon-source`.

@@ -52,7 +52,7 @@ pub struct Context<'a, 't> {
     pub is_no_touch: bool,
     /// The ID of the cluster's role, if that refuses clients' writes.
     pub standby_id: Option<u64>,
-    /// The actual time, if an import or that role has stopped the transaction's clock.
+    /// The actual time, if an import has stopped the transaction's clock.
     pub wall_clock_ms: Option<u64>,
     /// How much later than the transaction's clock the actual time may be.
     pub clock_uncertainty_ms: u64,
@@ -132,11 +132,6 @@ impl<'a, 't> Context<'a, 't> {
     #[inline]
     pub(crate) fn get_now_ms(&mut self) -> i64 {
         self.transaction.now_ms() as i64
-    }
-
-    /// The time from which a reply counts a TTL.
-    pub(crate) fn get_ttl_origin_ms(&self) -> i64 {
-        self.standby_id.and(self.wall_clock_ms).unwrap_or(self.transaction.now_ms()) as i64
     }
 
     /// The time for what is not a deadline, such as a delivery to a stream's consumer.

@@ -126,6 +126,10 @@ impl CommandSpec {
         Self { min_cluster_version, ..self }
     }
 
+    pub(crate) fn without_categories(self, categories: AclCategories) -> Self {
+        Self { categories: self.categories - categories, ..self }
+    }
+
     pub(crate) fn without_touch(self) -> Self {
         Self { touches_keys: false, ..self }
     }

@@ -37,7 +37,7 @@ fn redact_arguments<'a>(
     spec: &'a CommandSpec,
     arguments: &'a [&[u8]],
 ) -> impl Iterator<Item = &'a [u8]> {
-    use ServerCommand::{AclSetUser, Auth, ConfigSet, Hello};
+    use ServerCommand::{AclSetUser, Auth, ConfigSet, Hello, StandbyMetadata};
     let follows_keyword = |index: usize, max_distance: usize, keyword: &[u8]| {
         let preceding = &arguments[index.saturating_sub(max_distance)..index];
         preceding.iter().any(|argument| argument.eq_ignore_ascii_case(keyword))
@@ -46,6 +46,7 @@ fn redact_arguments<'a>(
         let is_secret = match spec.handler {
             Handler::Server(Auth) => index >= 1,
             Handler::Server(AclSetUser) => index >= 2,
+            Handler::Server(StandbyMetadata) => index >= 4,
             Handler::Server(Hello) => follows_keyword(index, 2, b"auth"),
             // Redis has more secret parameters, such as `masterauth`, which tools also send here.
             Handler::Server(ConfigSet) if index >= 3 && index % 2 == 1 => {

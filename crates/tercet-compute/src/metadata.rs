@@ -160,7 +160,7 @@ impl MetadataCache {
 
     /// The latest Unix time that expiry sees.
     pub fn get_max_clock_ms(&self) -> u64 {
-        match self.standby.get_role_id() {
+        match self.standby.get_following_role_id() {
             Some(_) => STANDBY_CLOCK_MS,
             None => self.current.read().settings.max_clock_ms,
         }

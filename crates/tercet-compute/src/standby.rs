@@ -5,11 +5,11 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use parking_lot::Mutex;
-use tercet_cluster::{StandbyRole, StandbyState, Topology};
+use tercet_cluster::{StandbyRole, Topology};
 use tercet_commands::CommandError;
 use tercet_log::SLOT_COUNT;
 
-/// The time that a standby's commands see. Nothing expires then, since a key's renewal may still be on its way.
+/// The time that a standby's changes see. Nothing is deleted then, since a key's renewal may still be on its way.
 pub(crate) const STANDBY_CLOCK_MS: u64 = 1;
 
 /// Its code is `ERR`, because libraries repeat a command after `READONLY`, and could reorder it at a promotion.
@@ -24,6 +24,8 @@ pub(crate) fn make_write_error() -> CommandError {
 pub(crate) struct Standby {
     /// Of the role, or 0 if the cluster accepts writes.
     role_id: AtomicU64,
+    /// Of the last role in which the cluster has followed another.
+    following_role_id: AtomicU64,
     /// By slot, as the exporters have reported them. Empty unless the cluster follows another.
     complete_times_ms: Mutex<Vec<u64>>,
 }
@@ -41,11 +43,23 @@ impl Standby {
         Some(self.role_id.load(Acquire)).filter(|&id| id != 0)
     }
 
+    /// As [`Self::get_role_id`], unless the cluster is demoted.
+    pub fn get_following_role_id(&self) -> Option<u64> {
+        self.get_role_id().filter(|&id| self.is_following(id))
+    }
+
+    /// Whether `role_id`, which [`Self::get_role_id`] has just returned, is that of a standby.
+    pub fn is_following(&self, role_id: u64) -> bool {
+        self.following_role_id.load(Acquire) == role_id
+    }
+
     /// Calls must be in the order of the topologies.
     pub fn record_topology(&self, topology: &Topology) {
         let role = StandbyRole::find(topology).filter(|role| role.refuses_writes());
-        let is_following =
-            role.is_some_and(|role| matches!(role.state, StandbyState::Following(_)));
+        let is_following = role.is_some_and(|role| role.state.get_source().is_some());
+        if let Some(role) = role.filter(|_| is_following) {
+            self.following_role_id.store(role.id.get(), Release);
+        }
         self.complete_times_ms.lock().resize(if is_following { SLOT_COUNT } else { 0 }, 0);
         self.role_id.store(role.map_or(0, |role| role.id.get()), Release);
     }

@@ -3,7 +3,8 @@
 //! [`LogModel`] covers fencing, tail recovery, disk rollback and replica change. [`LeaseModel`]
 //! covers read leases. [`ConfirmationModel`] and [`HoldModel`] cover reads and writes after a clock
 //! has stopped, and [`ReadIndexModel`] and [`LeaseTransferModel`] reads at a follower. They check the
-//! rules, not the code, and share no code with the product.
+//! rules, not the code, and share no code with the product. [`PromotionModel`] covers a failover
+//! to a standby.
 //!
 //! A request and its durable effect on a replica are one step, which can happen at any time after
 //! the sender is able to send it, any number of times, or never. That stands for delay,
@@ -17,6 +18,7 @@ mod hold;
 mod lease;
 mod lease_transfer;
 mod log;
+mod promotion;
 mod read_index;
 #[cfg(test)]
 mod tests;
@@ -26,6 +28,7 @@ pub use hold::HoldModel;
 pub use lease::LeaseModel;
 pub use lease_transfer::LeaseTransferModel;
 pub use log::LogModel;
+pub use promotion::PromotionModel;
 pub use read_index::ReadIndexModel;
 
 /// Epochs count from 0, and each has its own owner.
@@ -136,6 +139,22 @@ pub enum Guard {
     StopAtReadIndex,
     /// Of the records that it pulls, a follower uses only those of the read index's epoch.
     PullFromIndexEpoch,
+    /// A promotion accepts only a confirmation of its own ID.
+    ComparePromotionId,
+    /// An exporter confirms with a probe that it has sent after it saw the handover.
+    ProbeAfterHandover,
+    /// It reads the source's role before the standby's.
+    ReadSourceFirst,
+    /// It leaves the markers of a promotion that can still finish.
+    RespectFence,
+    /// So does an earlier promotion, whose own fence would let the exporters resume.
+    RetainActiveFence,
+    /// A promotion finishes only while the standby's role has its ID.
+    SwapPromotedRole,
+    /// A source that is handed over accepts writes only after that promotion is cancelled.
+    AwaitCancellation,
+    /// A repeated demotion does not end a handover.
+    RetainHandover,
 }
 
 /// The size of a model, and the rule that it lacks.

@@ -7,7 +7,7 @@ use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
 use crate::{
     ConfirmationModel, Guard, HoldModel, LeaseModel, LeaseTransferModel, LogModel, Parameters,
-    ReadIndexModel,
+    PromotionModel, ReadIndexModel,
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -78,6 +78,24 @@ fn check_stopped_clocks(has_one_host: bool, removed_guard: Option<Guard>) {
 
 fn check_hold(removed_guard: Option<Guard>) {
     check_model(HoldModel { removed_guard }, Parameters { removed_guard, ..Parameters::default() });
+}
+
+#[test]
+fn promotion_is_safe_and_needs_each_guard() {
+    let guards = [
+        Guard::ComparePromotionId,
+        Guard::ProbeAfterHandover,
+        Guard::ReadSourceFirst,
+        Guard::RespectFence,
+        Guard::RetainActiveFence,
+        Guard::SwapPromotedRole,
+        Guard::AwaitCancellation,
+        Guard::RetainHandover,
+    ];
+    for removed_guard in [None].into_iter().chain(guards.map(Some)) {
+        let parameters = Parameters { removed_guard, ..Parameters::default() };
+        check_model(PromotionModel { removed_guard }, parameters);
+    }
 }
 
 #[test]

@@ -36,6 +36,11 @@ pub fn get_hash_tag(key: &[u8]) -> &[u8] {
     }
 }
 
+/// The key in which an export keeps its position in `slot`.
+pub fn format_export_marker_key(slot: u16) -> String {
+    format!("tercet-export:{{{}}}", find_slot_tag(slot))
+}
+
 /// Returns the smallest positive number whose decimal form hashes to `slot`.
 pub fn find_slot_tag(slot: u16) -> u32 {
     static TAGS: LazyLock<Vec<u32>> = LazyLock::new(|| {

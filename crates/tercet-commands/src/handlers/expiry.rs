@@ -232,8 +232,7 @@ pub(crate) fn execute_ttl(
     arguments: &[&[u8]],
     format: TimeFormat,
 ) -> CommandResult {
-    let time =
-        format.format_deadline(get_deadline(context, arguments[1])?, context.get_ttl_origin_ms());
+    let time = format.format_deadline(get_deadline(context, arguments[1])?, context.get_now_ms());
     context.reply.write_integer(time);
     Ok(())
 }

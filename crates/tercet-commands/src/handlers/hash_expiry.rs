@@ -224,7 +224,7 @@ pub(crate) fn execute_httl(
 ) -> CommandResult {
     parse_integer(arguments[3])?;
     let fields = parse_fields(arguments).map_err(|_| CommandError::Syntax)?;
-    let now_ms = context.get_ttl_origin_ms();
+    let now_ms = context.get_now_ms();
     let hash = context.transaction.get_hash(arguments[1])?;
     context.reply.write_array_header(fields.len());
     for field in fields {

@@ -1,13 +1,14 @@
 //! The subcommands of STANDBY that use a slot's marker key. They are the only writes that a standby accepts.
 
 use tercet_data::effect::{Effect, EffectClass, Opcode, decode_effects};
-use tercet_data::{ExpiryUpdate, SlotTable};
-use tercet_resp::hash_slot;
+use tercet_data::{AccessError, ExpiryUpdate, Residency, SlotTable};
+use tercet_resp::{format_export_marker_key, hash_slot};
 
 use crate::{CommandError, CommandResult, Context, Requirement};
 
 const MARKER_INDEX: usize = 2;
 const EFFECTS_INDEX: usize = 6;
+const PARTS_INDEX: usize = 7;
 /// For decoding, applying and logging each byte.
 const EFFECT_BYTE_COST: usize = 8;
 
@@ -21,32 +22,82 @@ pub fn check_standby_id(standby_id: Option<u64>, argument: &[u8]) -> CommandResu
     Err(CommandError::Coded("NOTSTANDBY The cluster does not have this role".into()))
 }
 
+fn check_marker_key(key: &[u8]) -> CommandResult {
+    let expected = format_export_marker_key(hash_slot(key));
+    if key != expected.as_bytes() {
+        return Err(format!("the marker key of this slot is {expected}").into());
+    }
+    Ok(())
+}
+
+/// Whether the slot holds a state of the source of the role `role_id`, and not a part of a copy. Returns `None` if its
+/// marker is not resident. `tercet-export` has the marker's format.
+pub fn is_slot_complete(table: &SlotTable, marker_key: &str, role_id: u64) -> Option<bool> {
+    let mut effects = Vec::new();
+    let mut transaction = table.begin_shared(0, &mut effects);
+    let marker = match transaction.get_string(marker_key.as_bytes()) {
+        Err(AccessError::NotResident) => return None,
+        result => result.ok().flatten().unwrap_or_default(),
+    };
+    let mut words = str::from_utf8(marker).unwrap_or_default().split(' ');
+    let has_role = words.next().is_some_and(|id| u64::from_str_radix(id, 16) == Ok(role_id));
+    Some(has_role && words.nth(1).is_some_and(|contents| !contents.starts_with("partial-")))
+}
+
 /// Replies with the marker's value, also while memory or storage is full.
 pub(crate) fn execute_get(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     check_standby_id(context.standby_id, arguments[MARKER_INDEX + 1])?;
+    check_marker_key(arguments[MARKER_INDEX])?;
     let marker = context.transaction.get_string(arguments[MARKER_INDEX])?;
     context.reply.write_bulk(marker.unwrap_or_default());
     Ok(())
 }
 
+/// Returns the concatenated elements of the list `parts_key`, once the keys that they change are resident.
+fn join_parts(context: &mut Context, parts_key: &[u8]) -> CommandResult<Vec<u8>> {
+    let parts = context.transaction.get_list(parts_key)?.ok_or("the parts do not exist")?;
+    let effects = Vec::from_iter(parts.iter()).concat();
+    let table = context.transaction.table();
+    visit_changed_keys(&effects, |key, _| {
+        if table.get_residency(key) != Residency::Resident {
+            context.missed_keys.push(key.to_vec());
+        }
+    });
+    if context.missed_keys.is_empty() { Ok(effects) } else { Err(CommandError::NotResident) }
+}
+
 /// If the marker has the expected value, applies the effects and sets the new one. Replies with the marker's
 /// value afterwards. If an effect does not fit its key, that is the old value after `!`.
+///
+/// Effects that exceed a request are first pushed to a list in parts. The last call names that list in place of
+/// effects, and deletes it.
 pub(crate) fn execute_apply(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
-    let &[_, _, key, role_id, expected, new, effects] = arguments else {
+    let &[_, _, key, role_id, expected, new, effects, ref rest @ ..] = arguments else {
         return Err(CommandError::Syntax);
     };
     check_standby_id(context.standby_id, role_id)?;
+    check_marker_key(key)?;
+    let slot = hash_slot(key);
+    let parts_key = match *rest {
+        [] => None,
+        [parts_key] if effects.is_empty() && hash_slot(parts_key) == slot => Some(parts_key),
+        _ => return Err(CommandError::Syntax),
+    };
     let current = context.transaction.get_string(key)?.unwrap_or_default();
     if current != expected {
         context.reply.write_bulk(current);
         return Ok(());
     }
-    let slot = hash_slot(key);
+    let joined_effects = parts_key.map(|key| join_parts(context, key)).transpose()?;
+    let effects = joined_effects.as_deref().unwrap_or(effects);
     for effect in decode_effects(effects) {
         let effect = effect.map_err(|error| error.to_string())?;
         if effect.class() != EffectClass::Clear && hash_slot(effect.key) != slot {
             return Err(CommandError::CrossSlot);
         }
+    }
+    if let Some(parts_key) = parts_key {
+        context.transaction.delete(parts_key)?;
     }
     let value = match context.transaction.apply_foreign_effects(effects) {
         Ok(()) => new,
@@ -57,13 +108,9 @@ pub(crate) fn execute_apply(context: &mut Context, arguments: &[&[u8]]) -> Comma
     Ok(())
 }
 
-pub(crate) fn visit_requirements<'a>(
-    arguments: &[&'a [u8]],
-    mut visit: impl FnMut(&'a [u8], Requirement<'a>),
-) {
-    visit(arguments[MARKER_INDEX], Requirement::WholeKey);
+fn visit_changed_keys<'a>(effects: &'a [u8], mut visit: impl FnMut(&'a [u8], Requirement<'a>)) {
     let mut previous_key = None;
-    for effect in decode_effects(arguments[EFFECTS_INDEX]).flatten() {
+    for effect in decode_effects(effects).flatten() {
         let is_same_key = previous_key.replace(effect.key) == Some(effect.key);
         match effect.class() {
             EffectClass::Clear => return,
@@ -75,6 +122,17 @@ pub(crate) fn visit_requirements<'a>(
             }
         }
     }
+}
+
+pub(crate) fn visit_requirements<'a>(
+    arguments: &[&'a [u8]],
+    mut visit: impl FnMut(&'a [u8], Requirement<'a>),
+) {
+    visit(arguments[MARKER_INDEX], Requirement::WholeKey);
+    if let Some(parts_key) = arguments.get(PARTS_INDEX) {
+        visit(parts_key, Requirement::WholeKey);
+    }
+    visit_changed_keys(arguments[EFFECTS_INDEX], visit);
 }
 
 pub(crate) fn estimate_cost(table: &SlotTable, now_ms: u64, arguments: &[&[u8]]) -> usize {
@@ -89,7 +147,9 @@ pub(crate) fn estimate_cost(table: &SlotTable, now_ms: u64, arguments: &[&[u8]])
         key_bytes.saturating_add(effect.get_padded_length() as usize)
     };
     let effects = arguments[EFFECTS_INDEX];
-    let byte_cost = effects.len() * EFFECT_BYTE_COST;
+    let parts_size = arguments.get(PARTS_INDEX).and_then(|key| table.measure_key(key, now_ms));
+    let byte_count = effects.len() + parts_size.map_or(0, |size| size.memory_bytes);
+    let byte_cost = byte_count * EFFECT_BYTE_COST;
     if byte_cost > crate::MAX_INLINE_COST {
         return byte_cost;
     }

@@ -4,6 +4,7 @@ use super::{
     Group, LATER_COMMANDS_VERSION, define_container, define_help, define_refused, define_server,
     define_stateless,
 };
+use crate::AclCategories;
 use crate::handlers::standby;
 use crate::introspection;
 use crate::keys::KeyLocator::{Conditions, Counted, Index, Migrate, Range};
@@ -237,11 +238,11 @@ pub(super) fn define_groups() -> Vec<Group> {
             define_server("lastsave", 1, "loading stale fast @admin @dangerous", LastSave).with_tips("nondeterministic_output").with_difference("Returns the current time, because every acknowledged write is durable."),
             define_stateless("lolwut", -1, "readonly fast", introspection::execute_lolwut).with_difference("Prints only Tercet's version, and ignores its arguments."),
             define_container("standby").with_subcommands(vec![
-                CommandSpec::new("standby|apply", 7, "write denyoom admin noscript no_multi", Handler::Data(standby::execute_apply))
-                    .with_keys(Index(2), "RW access update").with_residency(Residency::Effects).with_difference(FOR_EXPORT),
+                CommandSpec::new("standby|apply", -7, "write denyoom admin noscript no_multi", Handler::Data(standby::execute_apply))
+                    .with_keys(Index(2), "RW access update").without_categories(AclCategories::WRITE).with_residency(Residency::Effects).with_difference(FOR_EXPORT),
                 // As a write, it waits for the slot's uncommitted records.
                 CommandSpec::new("standby|get", 4, "write admin noscript no_multi", Handler::Data(standby::execute_get))
-                    .with_keys(Index(2), "RW access").with_difference(FOR_EXPORT),
+                    .with_keys(Index(2), "RW access").without_categories(AclCategories::WRITE).with_difference(FOR_EXPORT),
                 define_help("standby|help", "loading stale"),
                 define_server("standby|metadata", 5, "admin noscript no_multi", StandbyMetadata).with_difference(FOR_EXPORT),
                 define_server("standby|report", 6, "admin noscript no_multi", StandbyReport).with_difference(FOR_EXPORT),

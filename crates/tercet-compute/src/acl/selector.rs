@@ -124,6 +124,10 @@ impl Selector {
         {
             return Err(Denial::Key(describe_object(pattern)));
         }
+        // It can replace any key, and the users.
+        if spec.get_root_name() == "standby" && arguments.len() > 2 && !self.allows_all_keys() {
+            return Err(Denial::Key(describe_object(b"*")));
+        }
         let (channels, kind) = match spec.handler {
             Handler::Server(Publish | Spublish) => (&arguments[1..2], ChannelKind::Global),
             Handler::Server(Subscribe | Ssubscribe) => (&arguments[1..], ChannelKind::Global),

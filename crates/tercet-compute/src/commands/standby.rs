@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tercet_cluster::{STANDBY_VERSION, StandbyRole, StandbyState, Topology};
+use tercet_cluster::promotion::can_exporter_swap;
+use tercet_cluster::{STANDBY_VERSION, StandbyRole, Topology};
 use tercet_commands::{CommandError, CommandResult, check_standby_id};
+use tercet_log::SlotRange;
 use tercet_scripting::Libraries;
 use tokio::time::timeout;
 
@@ -51,21 +53,32 @@ impl ServerContext<'_> {
             )
             .into());
         }
-        let controller = &self.node.controller;
         match operands {
             [] => {}
             [expected, new] => {
-                // The other roles need the steps of `tercet demote` and `tercet promote`.
                 let role = str::from_utf8(new).ok().and_then(StandbyRole::parse);
-                let role = role.filter(|role| matches!(role.state, StandbyState::Following(_)));
-                let value = role.ok_or(CommandError::Syntax)?.to_string();
+                let role = role.ok_or(CommandError::Syntax)?;
                 if format_role(&topology).as_bytes() == *expected {
+                    let old_role = StandbyRole::find(&topology);
+                    if !can_exporter_swap(old_role, role) {
+                        return Err(
+                            "this change of the role needs `tercet demote` or `tercet promote`"
+                                .into(),
+                        );
+                    }
+                    if old_role.is_none()
+                        && self.count_keys(SlotRange::ALL).await? > 0
+                        // The keys of a concurrent exporter do not count.
+                        && StandbyRole::find(&self.node.controller.get_topology()).is_none()
+                    {
+                        return Err("a cluster that has keys needs `tercet demote` first".into());
+                    }
                     let revision =
                         topology.metadata.get(StandbyRole::KEY).map(|entry| entry.revision);
-                    let swap = controller.swap_metadata(
+                    let swap = self.node.controller.swap_metadata(
                         StandbyRole::KEY.into(),
                         revision,
-                        Some(value.into()),
+                        Some(role.to_string().into()),
                     );
                     // The reply shows the outcome.
                     _ = timeout(UPDATE_TIMEOUT, swap).await;
@@ -75,7 +88,7 @@ impl ServerContext<'_> {
         }
         self.reply.write_array_header(2);
         self.reply.write_bulk(topology.cluster_id.to_string());
-        self.reply.write_bulk(format_role(&controller.get_topology()));
+        self.reply.write_bulk(format_role(&self.node.controller.get_topology()));
         Ok(())
     }
 
@@ -103,7 +116,7 @@ impl ServerContext<'_> {
             .ok_or(CommandError::Syntax)?;
         let (node, user) = (self.node, self.session.user.clone());
         let update = async |metadata: Arc<Metadata>| {
-            check_standby_id(node.metadata.standby.get_role_id(), operands[0])?;
+            check_standby_id(node.metadata.standby.get_following_role_id(), operands[0])?;
             let [new, current] = convert_value(&metadata, key, operands[2], &user.name)
                 .map_err(|error| format!("cannot decode {}: {error:#}", key.get_name()))?;
             Ok(((new != current).then_some(new), ()))

@@ -3,6 +3,7 @@
 mod offload;
 mod replica;
 mod residency;
+mod standby;
 mod waiter;
 
 use std::collections::VecDeque;
@@ -33,7 +34,7 @@ use crate::residency::FetchedMemory;
 use crate::script_memory::ScriptCharge;
 use crate::settings::Settings;
 use crate::slots::{LockedSlot, Observers};
-use crate::standby::{STANDBY_CLOCK_MS, make_write_error};
+use crate::standby::STANDBY_CLOCK_MS;
 use crate::statistics::Total;
 use crate::worker::Worker;
 
@@ -106,6 +107,8 @@ pub(crate) struct Execution {
     max_clock_ms: u64,
     /// Of the role that refuses clients' writes, as of the slot's locking.
     standby_id: Option<u64>,
+    /// The time of clients' reads on a standby, where `now_ms` stands still.
+    standby_time_ms: Option<u64>,
     dump_dialect: tercet_commands::Dialect,
     effects: Vec<u8>,
     /// The flags of all commands executed.
@@ -177,6 +180,7 @@ impl Execution {
             has_relative_deadline: false,
             max_clock_ms: settings.max_clock_ms,
             standby_id: None,
+            standby_time_ms: None,
             dump_dialect: settings.dump_dialect,
             effects: Vec::new(),
             flags: CommandFlags::empty(),
@@ -214,10 +218,12 @@ impl Execution {
         debug_assert!(self.locked_slot.is_none(), "an execution locks one slot");
         self.now = now;
         self.clock_offset = Some(locked_slot.log.get_clock_offset());
-        self.standby_id = self.worker.node.metadata.standby.get_role_id();
-        self.now_ms = match self.standby_id {
-            None => locked_slot.log.resolve_wall_clock_ms(now).min(self.max_clock_ms),
-            Some(_) => STANDBY_CLOCK_MS,
+        let standby = &self.worker.node.metadata.standby;
+        self.standby_id = standby.get_role_id();
+        let now_ms = locked_slot.log.resolve_wall_clock_ms(now).min(self.max_clock_ms);
+        (self.now_ms, self.standby_time_ms) = match self.standby_id {
+            Some(id) if standby.is_following(id) => (STANDBY_CLOCK_MS, Some(now_ms)),
+            _ => (now_ms, None),
         };
         self.locked_slot = Some(locked_slot);
     }
@@ -232,7 +238,13 @@ impl Execution {
     ) -> Option<usize> {
         self.attach_slot(locked_slot, self.now);
         let locked = self.locked_slot.as_ref().expect("a slot is attached");
-        let cost = (spec.can_read_shared(&locked.table, self.now_ms, arguments))
+        let is_shareable = self.is_slot_complete() == Some(true)
+            && spec.can_read_shared(
+                &locked.table,
+                self.standby_time_ms.unwrap_or(self.now_ms),
+                arguments,
+            );
+        let cost = is_shareable
             .then(|| self.estimate_cost(spec, arguments))
             .filter(|&cost| cost <= MAX_SHARED_COST);
         if cost.is_some() {
@@ -299,10 +311,19 @@ impl Execution {
         arguments: &[&[u8]],
         reply: &mut ReplyWriter,
     ) -> Outcome {
-        if self.standby_id.is_some() && spec.is_write() && spec.get_root_name() != "standby" {
-            self.internal_error.insert(make_write_error().into()).write_to(reply);
-            return Outcome::Failed;
+        match self.standby_id {
+            None => self.execute_permitted_command(spec, arguments, reply),
+            Some(_) => self.execute_in_role(spec, arguments, reply),
         }
+    }
+
+    #[inline]
+    fn execute_permitted_command(
+        &mut self,
+        spec: &CommandSpec,
+        arguments: &[&[u8]],
+        reply: &mut ReplyWriter,
+    ) -> Outcome {
         if spec.is_write() && !self.is_client_reset {
             let write_times = &self.worker.node.slots.write_times;
             spec.get_keys(arguments)
@@ -338,8 +359,8 @@ impl Execution {
         let key_statistics = &self.worker.node.slots.key_statistics;
         let mut lookup_counts = (0, 0);
         let log = &self.locked_slot.as_ref().expect("a slot is attached").log;
-        let wall_clock_ms = (self.now_ms == self.max_clock_ms || self.standby_id.is_some())
-            .then(|| log.resolve_wall_clock_ms(self.now));
+        let wall_clock_ms =
+            (self.now_ms == self.max_clock_ms).then(|| log.resolve_wall_clock_ms(self.now));
         let clock_uncertainty_ms = log.get_clock_uncertainty_ms(self.now);
         let (dump_dialect, standby_id) = (self.dump_dialect, self.standby_id);
         let has_valkey_json_replies = self.has_valkey_json_replies;
@@ -399,6 +420,10 @@ impl Execution {
     /// Logs the deletion of those of `keys` that have expired. Call it before any command.
     /// Returns false if a key that is not resident may have a passed deadline.
     pub fn expire_keys(&mut self, keys: &[&[u8]]) -> bool {
+        // The effects of its earlier reads must not be logged.
+        if self.standby_time_ms.is_some() {
+            return true;
+        }
         // Those of a transaction's commands without keys await its end.
         let deferred_messages = std::mem::take(&mut self.messages);
         let undecided_count = self.with_transaction(|transaction| {
@@ -483,6 +508,9 @@ impl Execution {
     }
 
     fn finish_with_changes(&mut self) -> CommandResult<Option<CommitDependency>> {
+        if self.standby_time_ms.is_some() {
+            self.restore_expired_keys()?;
+        }
         if self.is_record_too_large() {
             self.roll_back();
             let limit = Record::MAX_PAYLOAD_LENGTH;

@@ -144,8 +144,10 @@ impl Execution {
         let results = (self.events.take(), take(&mut self.messages), take(&mut self.key_counts));
         let failure = (self.is_rolled_back, self.internal_error.take());
         let clock_state = (self.clock_offset, self.has_relative_deadline, self.standby_id);
+        let standby_time_ms = self.standby_time_ms;
         move |target| {
             (target.clock_offset, target.has_relative_deadline, target.standby_id) = clock_state;
+            target.standby_time_ms = standby_time_ms;
             (target.is_rolled_back, target.internal_error) = failure;
             (target.locked_slot, target.now_ms, target.uses_committed_view) = slot_state;
             (

@@ -1,11 +1,13 @@
 //! Executes reads on a followed table. They change no key, so they have no record.
 
+use tercet_commands::is_slot_complete;
 use tercet_commands::{CommandFlags, CommandSpec, Context, EventClasses, Outcome};
 use tercet_data::Residency;
 use tercet_log::{LogPosition, Time};
 use tercet_pipeline::ReplicaObstacle;
 use tercet_residency::{Follower, LockError, TableGuard};
 use tercet_resp::ReplyWriter;
+use tercet_resp::{format_export_marker_key, hash_slot};
 
 use super::UNRESERVED_BYTES;
 use crate::settings::Settings;
@@ -87,10 +89,17 @@ impl<'a> ReplicaExecution<'a> {
         arguments: &[&[u8]],
     ) -> Result<(), ReplicaObstacle> {
         // An import or a standby has stopped the clock, and only the owner knows the actual time.
-        let is_clock_stopped = self.settings.max_clock_ms != u64::MAX
-            || self.worker.node.metadata.standby.get_role_id().is_some();
+        let standby_id = self.worker.node.metadata.standby.get_following_role_id();
+        let is_clock_stopped = self.settings.max_clock_ms != u64::MAX || standby_id.is_some();
         let min_deadline_ms = if is_clock_stopped { u64::MAX } else { self.view.now_ms };
         let table = self.guard.get_table();
+        if let Some(role_id) = standby_id
+            && let Some(key) = spec.get_keys(arguments).next()
+            && is_slot_complete(table, &format_export_marker_key(hash_slot(key)), role_id)
+                != Some(true)
+        {
+            return Err(ReplicaObstacle::NeedsOwner);
+        }
         spec.get_keys(arguments).try_for_each(|key| match table.get_residency(key) {
             Residency::Missing => Err(ReplicaObstacle::MissingKey),
             Residency::Resident

@@ -28,6 +28,8 @@ use crate::snapshot::{Snapshot, SnapshotBuilder};
 const CALL_BYTES: usize = 1 << 20;
 /// A call with more can block the target until it fails over, so the slot is copied instead.
 const MAX_RECORD_ELEMENT_COUNT: usize = 500_000;
+/// The same for its size. The target also closes a connection whose request exceeds 1 GiB.
+const MAX_RECORD_BYTES: usize = 128 << 20;
 const FLUSH_BYTES: usize = 4 << 20;
 const MAX_CONCURRENT_FETCHES: usize = 32;
 
@@ -57,9 +59,10 @@ impl SlotState {
             _ => 1,
         };
         self.records.iter().chain(&self.fetched_keys).any(|(_, effects)| {
-            effects.len() > MAX_RECORD_ELEMENT_COUNT
-                && decode_effects(effects).flatten().map(count_elements).sum::<usize>()
-                    > MAX_RECORD_ELEMENT_COUNT
+            effects.len() > MAX_RECORD_BYTES
+                || effects.len() > MAX_RECORD_ELEMENT_COUNT
+                    && decode_effects(effects).flatten().map(count_elements).sum::<usize>()
+                        > MAX_RECORD_ELEMENT_COUNT
         })
     }
 
@@ -262,7 +265,7 @@ impl Writer {
                     self.set_markers([(slot, None)].into_iter()).await?;
                     tracing::info!(
                         slot,
-                        "a write exceeds {MAX_RECORD_ELEMENT_COUNT} elements; copying the slot again"
+                        "a write exceeds {MAX_RECORD_ELEMENT_COUNT} elements or {MAX_RECORD_BYTES} bytes; copying the slot again"
                     );
                     // This discards the round's further records, and prevents a cut-over.
                     let mut state = self.lock_slot(slot);

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 use std::num::NonZeroU64;
 
+use tercet_cluster::PromotionId;
 use tercet_log::{SLOT_COUNT, Slot};
 use tercet_reader::Position;
 
@@ -16,8 +17,6 @@ pub struct Progress {
     pub last_slot: Slot,
     /// Its slots have every write that was acknowledged before this time, by the source's clock.
     pub complete_time_ms: u64,
-    /// The source was demoted before that time.
-    pub is_final: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,6 +34,11 @@ pub struct Marker {
     pub run_id: u64,
     pub contents: Contents,
     pub progress: Option<Progress>,
+    /// The planned promotion that has fenced the slot. In an exporter's marker, the one to which the source had
+    /// been handed over before the time of `progress`.
+    pub promotion_id: Option<PromotionId>,
+    /// How many parts of the next change have arrived.
+    pub part_count: usize,
 }
 
 impl Contents {
@@ -48,7 +52,12 @@ impl Marker {
     pub fn parse(text: &str, role_id: NonZeroU64) -> Option<Self> {
         // The standby adds this after an effect that did not fit its key.
         let valid_text = text.trim_start_matches('!');
-        let words = Vec::from_iter(valid_text.split(' '));
+        let (words, part_count) = valid_text.split_once(" parts-").unwrap_or((valid_text, "0"));
+        let (words, promotion_id) = match words.split_once(" promotion-") {
+            Some((words, id)) => (words, Some(id.parse().ok()?)),
+            None => (words, None),
+        };
+        let words = Vec::from_iter(words.split(' '));
         let [own_role_id, run_id, contents, progress @ ..] = &words[..] else { return None };
         let parse_id = |text| u64::from_str_radix(text, 16).ok();
         let contents = match contents.strip_prefix("partial-") {
@@ -57,10 +66,9 @@ impl Marker {
             None => Contents::At(contents.parse().ok()?),
         };
         let progress = match progress {
-            [last_slot, time_ms, is_final] => Some(Progress {
+            [last_slot, time_ms, _] => Some(Progress {
                 last_slot: last_slot.parse().ok()?,
                 complete_time_ms: time_ms.parse().ok()?,
-                is_final: is_final.parse().ok()?,
             }),
             _ => None,
         };
@@ -69,6 +77,8 @@ impl Marker {
             run_id: parse_id(run_id)?,
             contents,
             progress,
+            promotion_id,
+            part_count: part_count.parse().ok()?,
         })
     }
 
@@ -87,21 +97,29 @@ impl Display for Marker {
             Contents::At(position) => write!(formatter, "{position}")?,
             Contents::Partial(number) => write!(formatter, "partial-{number:x}")?,
         }
-        self.progress.map_or(Ok(()), |Progress { last_slot, complete_time_ms, is_final }| {
-            write!(formatter, " {last_slot} {complete_time_ms} {is_final}")
-        })
+        if let Some(Progress { last_slot, complete_time_ms }) = self.progress {
+            // The previous release needs the last word, and would promote without a handover if it were `true`.
+            write!(formatter, " {last_slot} {complete_time_ms} false")?;
+        }
+        if let Some(id) = self.promotion_id {
+            write!(formatter, " promotion-{id}")?;
+        }
+        match self.part_count {
+            0 => Ok(()),
+            count => write!(formatter, " parts-{count}"),
+        }
     }
 }
 
 /// Returns the time up to which every slot is complete, according to the progress that `is_trusted` accepts.
 pub fn find_complete_time_ms(
     markers: &BTreeMap<Slot, Marker>,
-    is_trusted: impl Fn(Slot, &Marker) -> bool,
+    is_trusted: impl Fn(&Marker) -> bool,
 ) -> Option<u64> {
     let mut times_ms = vec![None; SLOT_COUNT];
     for (&slot, marker) in markers {
-        if let Some(Progress { last_slot, complete_time_ms, .. }) =
-            marker.progress.filter(|_| is_trusted(slot, marker))
+        if let Some(Progress { last_slot, complete_time_ms }) =
+            marker.progress.filter(|_| is_trusted(marker))
         {
             // The ranges of earlier exporters can overlap.
             for time_ms in times_ms.get_mut(usize::from(slot)..=last_slot.into())? {
@@ -120,9 +138,17 @@ mod tests {
 
     #[test]
     fn marker_keeps_its_encoding() {
-        for text in ["ab 1f 57@2", "ab 0 partial-9", "ab 1f 0 8191 1799553600250 true"] {
+        for text in [
+            "ab 1f 57@2",
+            "ab 0 partial-9",
+            "ab 1f 0 8191 1799553600250 false",
+            "ab 1f 0 8191 1799553600250 false promotion-5",
+            "ab 0 57@2 promotion-5",
+            "ab 1f 57@2 promotion-5 parts-3",
+        ] {
             assert_eq!(Marker::parse(text, ROLE_ID).unwrap().to_string(), text);
         }
+        assert_eq!(Marker::parse("ab 0 0 8191 7 true", ROLE_ID).unwrap().promotion_id, None);
         assert_eq!(Marker::parse("!ab 1f 57@2", ROLE_ID).unwrap().get_position(), None);
         assert_eq!(["", "ac 1f 57@2"].map(|text| Marker::parse(text, ROLE_ID)), [None; 2]);
     }
@@ -133,7 +159,7 @@ mod tests {
             let parse = |&(first, last, time_ms)| {
                 (first, Marker::parse(&format!("ab 1 1 {last} {time_ms} false"), ROLE_ID).unwrap())
             };
-            find_complete_time_ms(&ranges.iter().map(parse).collect(), |_, _| true)
+            find_complete_time_ms(&ranges.iter().map(parse).collect(), |_| true)
         };
         assert_eq!(find_time(&[(0, 99, 7), (100, 16383, 5)]), Some(5));
         assert_eq!(find_time(&[(0, 16383, 7), (100, 16383, 5)]), Some(7));

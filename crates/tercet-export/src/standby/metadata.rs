@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use tercet_cluster::{ChangeTimes, Topology};
 use tokio::time::Instant;
 
@@ -21,23 +21,25 @@ pub enum MetadataKind {
 /// The source's revision, and the time.
 type LastCopy = (Option<u64>, Instant);
 
-pub struct MetadataCopier<'a> {
-    writer: &'a Writer,
+pub struct MetadataCopier {
     /// In the controllers.
     keys: Vec<(&'static str, Option<LastCopy>)>,
 }
 
-impl<'a> MetadataCopier<'a> {
-    pub fn new(writer: &'a Writer, kinds: &[MetadataKind]) -> Self {
+impl MetadataCopier {
+    pub fn new(kinds: &[MetadataKind]) -> Self {
         let get_key = |kind: &MetadataKind| match kind {
             MetadataKind::Functions => "compute/functions",
             MetadataKind::Users => "compute/users",
             MetadataKind::Settings => "compute/settings",
         };
-        Self { writer, keys: kinds.iter().map(|kind| (get_key(kind), None)).collect() }
+        Self { keys: kinds.iter().map(|kind| (get_key(kind), None)).collect() }
     }
 
-    pub async fn copy_changes(&mut self, topology: &Topology) -> Result<()> {
+    /// Tries every kind, so that one that fails does not delay the revocation of a user. Returns whether all
+    /// are copied.
+    pub async fn copy_changes(&mut self, writer: &Writer, topology: &Topology) -> bool {
+        let mut is_copied = true;
         for (key, last_copy) in &mut self.keys {
             let entry = topology.metadata.get(*key);
             let revision = entry.map(|entry| entry.revision);
@@ -45,13 +47,16 @@ impl<'a> MetadataCopier<'a> {
                 copied != revision || time.elapsed() > REPETITION_INTERVAL
             }) {
                 let value = entry.map_or(&[][..], |entry| ChangeTimes::split_value(&entry.value).0);
-                send_value(self.writer, key, value)
-                    .await
-                    .with_context(|| format!("cannot copy {key} to the standby"))?;
-                *last_copy = Some((revision, Instant::now()));
+                match send_value(writer, key, value).await {
+                    Ok(()) => *last_copy = Some((revision, Instant::now())),
+                    Err(error) => {
+                        tracing::warn!("cannot copy {key} to the standby: {error:#}");
+                        is_copied = false;
+                    }
+                }
             }
         }
-        Ok(())
+        is_copied
     }
 }
 

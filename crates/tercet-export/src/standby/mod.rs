@@ -5,9 +5,11 @@
 //! command changes together with the data, and only from the value that the exporter expects. So a
 //! repeated or late request does nothing, and whoever changes the markers fences the exporter.
 
+mod acquisition;
 mod marker;
 mod metadata;
 mod promotion;
+mod relay;
 mod snapshot;
 mod target;
 mod writer;
@@ -18,12 +20,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use acquisition::{acquire_target, format_reader_name};
+use anyhow::{Context, Result};
 use metadata::MetadataCopier;
 pub use metadata::MetadataKind;
 pub use promotion::{DemoteArgs, PromoteArgs, run_demote, run_promote};
-use target::{Promoted, Target, generate_role, read_role};
-use tercet_cluster::{StandbyRole, StandbyState};
+use relay::Relay;
+use target::{Fenced, Promoted};
+use tercet_cluster::PromotionId;
+use tercet_cluster::promotion::RelayStep;
 use tercet_loader::{ClusterClient, StopSignals};
 use tercet_migration::{print_line, run_with_progress};
 use tercet_reader::{LogGap, NamedPosition, RoundOptions, Source};
@@ -35,8 +40,8 @@ use crate::ExportArgs;
 /// Each slot of a batch costs the standby a command and a change of its marker.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(100);
 const CLOCK_POLL_INTERVAL: Duration = Duration::from_secs(2);
-const SOURCE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
+/// One claim of the slots.
 struct Export<'a> {
     source: &'a Source,
     writer: Arc<Writer>,
@@ -45,56 +50,9 @@ struct Export<'a> {
     complete_time: Cell<Option<Instant>>,
     /// A time of this process, and a lower bound of the source's time then.
     clock: Cell<Option<(Instant, u64)>>,
-    /// Since when the source is known to be demoted, and its users, settings and functions to be copied.
-    demotion_time: Cell<Option<Instant>>,
-}
-
-/// Makes the target a standby of `source`, unless it is one already.
-async fn acquire_target(
-    source: &Source,
-    client: ClusterClient,
-    overwrites: bool,
-) -> Result<Target> {
-    let own_state = StandbyState::Following(source.cluster_id);
-    let (cluster_id, mut role) = read_role(&client, None).await?;
-    ensure!(cluster_id != source.cluster_id, "it is the source cluster itself");
-    let source_role =
-        StandbyRole::find(&source.controller.get_topology()).filter(|role| role.refuses_writes());
-    ensure!(
-        source_role.is_none_or(|role| role.state != StandbyState::Following(cluster_id)),
-        "the source is a standby of this target; promote the source first"
-    );
-    loop {
-        let refusal = match role {
-            Some(StandbyRole { id, state }) if state == own_state => {
-                return Ok(Target { client, cluster_id, role_id: id });
-            }
-            Some(StandbyRole { state: StandbyState::Following(other), .. }) => {
-                format!("it is a standby of cluster {other}")
-            }
-            Some(StandbyRole { state: StandbyState::Promoted, .. }) => {
-                "it has been promoted".to_owned()
-            }
-            Some(_) if overwrites => {
-                ensure!(
-                    source_role.is_none_or(|role| matches!(role.state, StandbyState::Following(_))),
-                    "the source is demoted too, so it may have the older keys; promote it first"
-                );
-                String::new()
-            }
-            Some(_) => "it is demoted".to_owned(),
-            None if client.count_keys().await? == 0 => String::new(),
-            None => "it has keys".to_owned(),
-        };
-        let swap = refusal.is_empty().then(|| (role, generate_role(own_state)));
-        // The exporter of other slots may have just taken the target.
-        let previous_role = std::mem::replace(&mut role, read_role(&client, swap).await?.1);
-        if !refusal.is_empty() && role == previous_role {
-            bail!(
-                "{refusal}; to delete its keys, run `tercet demote` on it, and then pass --overwrite"
-            );
-        }
-    }
+    /// A promotion, and since when the source is known to be handed over to it, and its users, settings and
+    /// functions to be copied.
+    handover: Cell<Option<(PromotionId, Instant)>>,
 }
 
 pub async fn export_to_standby(
@@ -102,42 +60,52 @@ pub async fn export_to_standby(
     source: Source,
     client: ClusterClient,
 ) -> Result<()> {
-    let target =
-        acquire_target(&source, client, args.overwrite).await.context("cannot use the target")?;
     let slots = args.get_slots();
-    let name = format!("standby-{}-{}-{}", target.cluster_id, slots.start(), slots.end());
-    let writer = Arc::new(Writer::new(target, slots));
-    writer.claim_slots().await?;
-    let position = NamedPosition::register(&source, &name).await;
-    let (complete_time, clock, demotion_time) = Default::default();
-    let export = Export {
-        source: &source,
-        writer,
-        position: &position,
-        complete_time,
-        clock,
-        demotion_time,
-    };
+    let target = acquire_target(&source, client, &slots, args.overwrite).await;
+    let target = target.context("cannot use the target")?;
+    let position =
+        NamedPosition::register(&source, &format_reader_name(target.cluster_id, &slots)).await;
+    let relay = Relay { source: &source, target: &target };
     let run = async {
-        Ok(tokio::select! {
-            Err(error) = export.copy_log() => error,
-            Err(error) = export.poll_source(&args.copy) => error,
-        })
-    };
-    match StopSignals::listen()?
-        .run(run_with_progress(run, async || export.format_progress()))
-        .await
-    {
-        Ok(error) if error.is::<Promoted>() => {
-            position.remove().await;
-            print_line("The standby is being promoted, so this export has ended.");
+        loop {
+            let Err(error) = run_claim(args, &relay, &position).await;
+            let fence = error.downcast::<Fenced>()?;
+            let format_progress = async || "Paused: a promotion has begun.".to_owned();
+            run_with_progress(relay.wait_for_fence_end(fence), format_progress).await?;
         }
-        Ok(error) => return Err(error),
+    };
+    let result: Result<Result<Infallible>, _> =
+        StopSignals::listen()?.run(async { Ok(run.await) }).await;
+    match result {
+        Ok(Err(error)) if error.is::<Promoted>() => {
+            relay.record_promotion().await?;
+            position.remove().await;
+            print_line("The standby has been promoted, so this export has ended.");
+        }
+        Ok(Err(error)) => return Err(error),
         Err(signal) => {
             print_line(format_args!("Stopped ({signal}). The export resumes if it is run again."))
         }
     }
     Ok(())
+}
+
+/// Each claim has its own run ID, so that the late calls of an earlier one change nothing.
+async fn run_claim(
+    args: &ExportArgs,
+    relay: &Relay<'_>,
+    position: &NamedPosition,
+) -> Result<Infallible> {
+    let writer = Arc::new(Writer::claim_slots(relay.target.clone(), args.get_slots()).await?);
+    let (complete_time, clock, handover) = Default::default();
+    let export = Export { source: relay.source, writer, position, complete_time, clock, handover };
+    let run = async {
+        tokio::select! {
+            result = export.copy_log() => result,
+            result = export.poll_source(relay, &args.copy) => result,
+        }
+    };
+    run_with_progress(run, async || export.format_progress()).await
 }
 
 impl Export<'_> {
@@ -186,13 +154,13 @@ impl Export<'_> {
         // One of the two differences is 0, and the result is rounded down.
         let time_ms = base_ms + (time - base_time).as_millis() as u64
             - (base_time - time).as_micros().div_ceil(1000) as u64;
-        let is_final = self.demotion_time.get().is_some_and(|demotion_time| demotion_time < time);
-        self.writer.write_progress(time_ms, is_final).await
+        let handover = self.handover.get().filter(|&(_, handover_time)| handover_time < time);
+        self.writer.write_progress(time_ms, handover.map(|(id, _)| id)).await
     }
 
     /// The log is copied without the controllers of either cluster, so their failures are only logged.
-    async fn poll_source(&self, kinds: &[MetadataKind]) -> Result<Infallible> {
-        let mut copier = MetadataCopier::new(&self.writer, kinds);
+    async fn poll_source(&self, relay: &Relay<'_>, kinds: &[MetadataKind]) -> Result<Infallible> {
+        let mut copier = MetadataCopier::new(kinds);
         let poll_clock = async {
             loop {
                 if let Ok(Some(time_ms)) = self.source.read_undisputed_time_ms().await {
@@ -203,25 +171,14 @@ impl Export<'_> {
         };
         let poll_metadata = async {
             loop {
-                // An outdated demotion must not count while the controllers do not answer.
-                let read = tokio::time::timeout(
-                    2 * SOURCE_POLL_INTERVAL,
-                    self.source.controller.read_topology(),
-                );
-                let is_final = match read.await {
-                    Ok(topology) => {
-                        let result = copier.copy_changes(&topology).await;
-                        let is_copied =
-                            result.inspect_err(|error| tracing::warn!("{error:#}")).is_ok();
-                        is_copied
-                            && StandbyRole::find(&topology)
-                                .is_some_and(|role| role.state == StandbyState::Demoted)
-                    }
-                    Err(_) => false,
-                };
-                self.demotion_time
-                    .set(is_final.then(|| self.demotion_time.get().unwrap_or_else(Instant::now)));
-                sleep(SOURCE_POLL_INTERVAL).await;
+                if let Some((topology, step)) = relay.try_exchange_roles(None).await
+                    && copier.copy_changes(&self.writer, &topology).await
+                    && let RelayStep::Confirm(id) = step
+                    && self.handover.get().is_none_or(|(known_id, _)| known_id != id)
+                {
+                    self.handover.set(Some((id, Instant::now())));
+                }
+                sleep(relay::POLL_INTERVAL).await;
             }
         };
         tokio::select! {

@@ -1,4 +1,5 @@
 //! `tercet demote` and `tercet promote`. Both can be repeated after an interruption.
+//! [`tercet_cluster::promotion`] has the protocol.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -6,21 +7,31 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tercet_archive::format::format_time;
-use tercet_cluster::{STANDBY_VERSION, StandbyRole, StandbyState, Topology};
+use tercet_cluster::promotion::{CallOffStep, plan_call_off, plan_demotion};
+use tercet_cluster::{
+    ClusterId, PROMOTION_VERSION, PromotionId, STANDBY_VERSION, StandbyRole, StandbyState, Topology,
+};
 use tercet_controller_client::ControllerClient;
 use tercet_loader::{
-    CONTROLLER_TIMEOUT, ClientArgs, ClusterClient, Connector, Pipeline, Retry, connect_to_cluster,
+    ClientArgs, ClusterClient, Connector, Pipeline, Retry, connect_to_cluster,
     format_export_marker_key,
 };
+use tercet_log::writer::COMMIT_TIMEOUT;
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
 use tercet_migration::print_line;
 use tercet_net::NetworkConfig;
-use tokio::time::{Instant, sleep, timeout};
+use tercet_reader::NamedPosition;
+use tokio::time::{Instant, sleep};
 
+use super::acquisition::list_reader_names;
 use super::marker::{Marker, PROMOTION_RUN_ID, find_complete_time_ms};
-use super::target::{Target, generate_role};
+use super::relay::{read_topology, swap_role};
+use super::target::{Target, format_parts_key, generate_role};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The printed time also serves `tercet changes --since`, which compares when a write executed. It can be
+/// acknowledged this much later.
+const ACKNOWLEDGEMENT_MARGIN_MS: u64 = COMMIT_TIMEOUT.as_millis() as u64 + 1000;
 
 #[derive(Clone, Debug, clap::Args)]
 struct ClusterArgs {
@@ -47,7 +58,15 @@ pub struct PromoteArgs {
     #[arg(long)]
     abandon_source: bool,
 
-    /// How long to wait for the last writes of the demoted source
+    /// Promote a demoted source although its standby may have been promoted
+    #[arg(long, conflicts_with = "abandon_source")]
+    abandon_standby: bool,
+
+    /// Promote although some slots have only a part of their keys
+    #[arg(long)]
+    accept_incomplete_slots: bool,
+
+    /// How long to wait for the exporters
     #[arg(long, value_name = "DURATION", default_value = "15s", value_parser = humantime::parse_duration)]
     wait: Duration,
 
@@ -58,7 +77,7 @@ pub struct PromoteArgs {
 struct Cluster {
     controller: ControllerClient,
     client: ClusterClient,
-    /// As of the last change of the role.
+    /// Has the role that the next change expects.
     topology: std::sync::Arc<Topology>,
 }
 
@@ -78,21 +97,26 @@ impl Cluster {
         Ok(Self { controller, client, topology })
     }
 
-    /// Fails if another command has changed the role meanwhile.
-    async fn set_role(&mut self, role: StandbyRole) -> Result<()> {
-        let revision = self.topology.metadata.get(StandbyRole::KEY).map(|entry| entry.revision);
-        let swap = self.controller.swap_metadata(
-            StandbyRole::KEY.into(),
-            revision,
-            Some(role.to_string().into()),
-        );
-        let result =
-            timeout(CONTROLLER_TIMEOUT, swap).await.context("no controller leader answers")?;
+    fn get_role(&self) -> Option<StandbyRole> {
+        StandbyRole::find(&self.topology)
+    }
+
+    async fn refresh_topology(&mut self) -> Result<()> {
+        self.topology = read_topology(&self.controller).await?;
+        Ok(())
+    }
+
+    /// Returns false if another process has changed the role meanwhile.
+    async fn try_set_role(&mut self, role: StandbyRole) -> Result<bool> {
+        swap_role(&self.controller, &self.topology, role)
+            .await
+            .context("the cluster's role may or may not have changed; run the command again")?;
         self.topology = self.controller.get_topology();
-        ensure!(
-            StandbyRole::find(&self.topology) == Some(role),
-            "cannot change the cluster's role: {result:?}"
-        );
+        Ok(self.get_role() == Some(role))
+    }
+
+    async fn set_role(&mut self, role: StandbyRole) -> Result<()> {
+        ensure!(self.try_set_role(role).await?, "another process has changed the cluster's role");
         Ok(())
     }
 
@@ -107,7 +131,8 @@ impl Cluster {
     /// Returns once every slot accepts writes.
     async fn delete_markers(&self) -> Result<()> {
         let encode = |slot| {
-            Pipeline::from_command(slot, &[b"DEL", format_export_marker_key(slot).as_bytes()])
+            let (marker_key, parts_key) = (format_export_marker_key(slot), format_parts_key(slot));
+            Pipeline::from_command(slot, &[b"DEL", marker_key.as_bytes(), parts_key.as_bytes()])
         };
         let (pipelines, mut retry) =
             (Vec::from_iter(SlotRange::ALL.iter().map(encode)), Retry::default());
@@ -121,33 +146,49 @@ impl Cluster {
     }
 }
 
-pub fn run_demote(args: DemoteArgs) -> Result<()> {
-    tokio::runtime::Runtime::new()?.block_on(async {
-        let mut cluster = Cluster::connect(&args.cluster).await?;
+async fn demote_cluster(cluster: &mut Cluster, abandons_source: bool) -> Result<()> {
+    let role = loop {
+        let role = cluster.get_role();
         // Its promotion would then not wait for the source's last writes.
-        if let Some(StandbyRole { state: StandbyState::Following(source), .. }) =
-            StandbyRole::find(&cluster.topology)
-        {
+        if let Some(source) = role.and_then(|role| role.state.get_source()) {
             ensure!(
-                args.abandon_source,
+                abandons_source,
                 "cluster {} is a standby of cluster {source}. For a failover, demote that cluster. \
                  To stop following it, pass --abandon-source",
                 cluster.topology.cluster_id
             );
         }
-        let role = generate_role(StandbyState::Demoting);
-        cluster.set_role(role).await?;
-        let finish = async {
-            cluster.create_target(role).read_marker_texts(SlotRange::ALL.iter()).await?;
-            cluster.set_role(StandbyRole { state: StandbyState::Demoted, ..role }).await
-        };
-        finish.await.context(
-            "the demotion is incomplete; run it again, or undo it with `tercet promote`",
-        )?;
-        print_line(format_args!(
-            "Cluster {} refuses writes. `tercet promote` undoes this.",
-            cluster.topology.cluster_id
-        ));
+        let new_role = plan_demotion(role, rand::random());
+        if role == Some(new_role) || cluster.try_set_role(new_role).await? {
+            break new_role;
+        }
+    };
+    let finish = async {
+        // The target of a handoff must have the role too, although the old owner still answers for the slot.
+        cluster.client.query_metadata(&["STANDBY", "ROLE"]).await?;
+        cluster.create_target(role).read_marker_texts(SlotRange::ALL.iter()).await?;
+        if role.state == StandbyState::Demoting {
+            cluster.try_set_role(role.with_state(StandbyState::Demoted)).await?;
+        }
+        // An exporter can have handed the cluster over already.
+        let is_finished =
+            |new: StandbyRole| new.id == role.id && new.state != StandbyState::Demoting;
+        ensure!(
+            cluster.get_role().is_some_and(is_finished),
+            "another process has changed the cluster's role"
+        );
+        Ok(())
+    };
+    finish
+        .await
+        .context("the demotion is incomplete; run it again, or undo it with `tercet promote`")
+}
+
+pub fn run_demote(args: DemoteArgs) -> Result<()> {
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let mut cluster = Cluster::connect(&args.cluster).await?;
+        demote_cluster(&mut cluster, args.abandon_source).await?;
+        print_line(format_args!("Cluster {} refuses writes.", cluster.topology.cluster_id));
         Ok(())
     })
 }
@@ -164,10 +205,10 @@ fn count_incomplete_slots(markers: &BTreeMap<Slot, Marker>) -> usize {
 }
 
 fn describe_contents(markers: &BTreeMap<Slot, Marker>) -> String {
-    match (count_incomplete_slots(markers), find_complete_time_ms(markers, |_, _| true)) {
+    match (count_incomplete_slots(markers), find_complete_time_ms(markers, |_| true)) {
         (0, Some(time_ms)) => format!(
             "It has every write that the source acknowledged before {}",
-            format_time(time_ms)
+            format_time(time_ms.saturating_sub(ACKNOWLEDGEMENT_MARGIN_MS))
         ),
         (0, None) => {
             "Every slot was copied, but no time is known up to which all have the source's writes"
@@ -179,23 +220,26 @@ fn describe_contents(markers: &BTreeMap<Slot, Marker>) -> String {
     }
 }
 
-/// Waits until the exporters say that the source is demoted and all of its writes have arrived. A statement from
-/// before this call does not count, since the source may have been promoted again.
-async fn wait_for_last_writes(target: &Target, duration: Duration) -> Result<()> {
-    let (start, initial_markers) = (Instant::now(), read_markers(target).await?);
-    let is_final = |slot, marker: &Marker| {
-        let is_new =
-            initial_markers.get(&slot).is_none_or(|initial| initial.progress != marker.progress);
-        marker.progress.is_some_and(|progress| progress.is_final)
-            && (is_new || marker.run_id == PROMOTION_RUN_ID)
-    };
+/// Waits until the exporters say that the source is handed over to `role`'s promotion, and that all of its writes
+/// have arrived.
+async fn wait_for_handover(
+    cluster: &Cluster,
+    role: StandbyRole,
+    id: PromotionId,
+    duration: Duration,
+) -> Result<()> {
+    let (start, target) = (Instant::now(), cluster.create_target(role));
     loop {
-        let markers = read_markers(target).await?;
+        let markers = read_markers(&target).await?;
         if count_incomplete_slots(&markers) == 0
-            && find_complete_time_ms(&markers, is_final).is_some()
+            && find_complete_time_ms(&markers, |marker| marker.promotion_id == Some(id)).is_some()
         {
             return Ok(());
         }
+        ensure!(
+            StandbyRole::find(&cluster.controller.get_topology()) == Some(role),
+            "the standby was not promoted, since the failover was called off or another promotion has begun"
+        );
         ensure!(
             start.elapsed() < duration,
             "the standby was not promoted, since the source may have further writes. {}. Run `tercet demote` on the \
@@ -207,45 +251,137 @@ async fn wait_for_last_writes(target: &Target, duration: Duration) -> Result<()>
 }
 
 /// Returns a description of the standby's final contents.
-async fn fence_exporters(target: &Target, args: &PromoteArgs) -> Result<String> {
-    if !args.abandon_source {
-        wait_for_last_writes(target, args.wait).await?;
-    }
-    let edit = |marker: &mut Marker| {
-        marker.progress.iter_mut().for_each(|progress| progress.is_final &= !args.abandon_source)
-    };
-    let markers = target.claim_markers(SlotRange::ALL.iter(), PROMOTION_RUN_ID, edit).await?;
-    if args.abandon_source {
-        return Ok(describe_contents(&markers));
-    }
-    // An exporter can have begun a new copy since the wait.
+async fn prepare_planned_promotion(
+    cluster: &mut Cluster,
+    role: StandbyRole,
+    source: ClusterId,
+    duration: Duration,
+) -> Result<String> {
     ensure!(
-        count_incomplete_slots(&markers) == 0,
-        "{}; pass --abandon-source",
-        describe_contents(&markers)
+        cluster.topology.get_cluster_version() >= PROMOTION_VERSION,
+        "a planned failover needs cluster version {} in both clusters; run `tercet finalize-upgrade`",
+        PROMOTION_VERSION.0
     );
-    Ok("It has every write of the source".to_owned())
+    let id = rand::random();
+    let role = role.with_state(StandbyState::Promoting(source, id));
+    cluster.set_role(role).await?;
+    let prepare = async {
+        wait_for_handover(cluster, role, id, duration).await?;
+        let target = cluster.create_target(role);
+        let markers =
+            target.claim_markers(SlotRange::ALL.iter(), PROMOTION_RUN_ID, Some(id)).await?;
+        // An exporter can have begun a new copy since the wait.
+        ensure!(
+            count_incomplete_slots(&markers) == 0,
+            "the standby was not promoted. {}",
+            describe_contents(&markers)
+        );
+        Ok("It has every write of the source".to_owned())
+    };
+    let result = prepare.await;
+    // The exporters then resume, and release the source.
+    if result.is_err()
+        && let Err(error) =
+            cluster.try_set_role(role.with_state(StandbyState::Following(source))).await
+    {
+        tracing::warn!("cannot cancel the promotion: {error:#}");
+    }
+    result
+}
+
+/// Returns a description of the standby's final contents.
+async fn prepare_unplanned_promotion(
+    target: &Target,
+    accepts_incomplete_slots: bool,
+) -> Result<String> {
+    let check_markers = |markers| {
+        let description = describe_contents(&markers);
+        ensure!(
+            accepts_incomplete_slots || count_incomplete_slots(&markers) == 0,
+            "the standby was not promoted. {description}. To promote it without their missing keys, also pass \
+             --accept-incomplete-slots"
+        );
+        Ok(description)
+    };
+    // The exporters do not resume after this fence.
+    check_markers(read_markers(target).await?)?;
+    check_markers(target.claim_markers(SlotRange::ALL.iter(), PROMOTION_RUN_ID, None).await?)
+}
+
+async fn promote_standby(
+    cluster: &mut Cluster,
+    role: StandbyRole,
+    source: ClusterId,
+    args: &PromoteArgs,
+) -> Result<()> {
+    let description = match args.abandon_source {
+        true => {
+            prepare_unplanned_promotion(&cluster.create_target(role), args.accept_incomplete_slots)
+                .await?
+        }
+        false => prepare_planned_promotion(cluster, role, source, args.wait).await?,
+    };
+    // An interruption must not lose the description.
+    print_line(format_args!("Promoting cluster {}. {description}.", cluster.topology.cluster_id));
+    // If the source has once been this cluster's standby, its exporter may not have removed its name.
+    for name in list_reader_names(&cluster.topology, source) {
+        NamedPosition::remove_name(&cluster.controller, &name).await?;
+    }
+    let is_source_stored = cluster.topology.get_cluster_version() >= PROMOTION_VERSION;
+    let state = StandbyState::Promoted(is_source_stored.then_some(source));
+    ensure!(
+        cluster.try_set_role(generate_role(state)).await?,
+        "the standby was not promoted, since the failover was called off or another promotion has begun"
+    );
+    Ok(())
+}
+
+/// Calls a failover off.
+async fn promote_source(cluster: &mut Cluster, args: &PromoteArgs) -> Result<()> {
+    let start = Instant::now();
+    loop {
+        let role = cluster.get_role().context("the cluster has no role")?;
+        match plan_call_off(role.state, args.abandon_standby) {
+            CallOffStep::Promote => {
+                if cluster.try_set_role(generate_role(StandbyState::Promoted(None))).await? {
+                    let cluster_id = cluster.topology.cluster_id;
+                    print_line(format_args!(
+                        "Promoting cluster {cluster_id}. It was demoted, and keeps its keys."
+                    ));
+                    return Ok(());
+                }
+            }
+            CallOffStep::Reclaim(state) => _ = cluster.try_set_role(role.with_state(state)).await?,
+            CallOffStep::Wait(standby) => {
+                ensure!(
+                    start.elapsed() < args.wait,
+                    "the cluster was not promoted, since its standby {standby} may have been. Keep the export to \
+                     it running, or pass --abandon-standby if that cluster will accept no writes"
+                );
+                sleep(POLL_INTERVAL).await;
+                cluster.refresh_topology().await?;
+            }
+            CallOffStep::RefuseReplaced(standby) => bail!(
+                "the cluster was not promoted, since cluster {standby} has replaced it. Make it a standby of that \
+                 cluster, or pass --abandon-standby to do without that cluster's writes"
+            ),
+            CallOffStep::RefuseRole => bail!("another process has changed the cluster's role"),
+        }
+    }
 }
 
 pub fn run_promote(args: PromoteArgs) -> Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
         let mut cluster = Cluster::connect(&args.cluster).await?;
         let cluster_id = cluster.topology.cluster_id;
-        let Some(role) = StandbyRole::find(&cluster.topology) else {
+        let Some(role) = cluster.get_role() else {
             bail!("cluster {cluster_id} is neither a standby nor demoted");
         };
-        let description = match role.state {
-            StandbyState::Following(_) => {
-                fence_exporters(&cluster.create_target(role), &args).await?
-            }
-            StandbyState::Demoting | StandbyState::Demoted => {
-                "It was demoted, and keeps its keys".to_owned()
-            }
-            StandbyState::Promoted => "It had been promoted before".to_owned(),
-        };
-        // An interruption must not lose the description.
-        print_line(format_args!("Promoting cluster {cluster_id}. {description}."));
-        cluster.set_role(generate_role(StandbyState::Promoted)).await?;
+        match role.state.get_source() {
+            Some(source) => promote_standby(&mut cluster, role, source, &args).await?,
+            None if role.refuses_writes() => promote_source(&mut cluster, &args).await?,
+            None => print_line(format_args!("Cluster {cluster_id} had been promoted before.")),
+        }
         cluster.delete_markers().await.context("some slots may not accept writes yet")?;
         print_line("The cluster accepts writes.");
         Ok(())

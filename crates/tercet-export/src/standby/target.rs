@@ -1,11 +1,12 @@
 //! The requests to a standby.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::num::NonZeroU64;
 
-use anyhow::{Context, Result, bail};
-use tercet_cluster::{ClusterId, StandbyRole, StandbyState};
+use anyhow::{Context, Result, bail, ensure};
+use tercet_cluster::promotion::is_fence_active;
+use tercet_cluster::{ClusterId, PromotionId, StandbyRole, StandbyState};
 use tercet_loader::{ClusterClient, Pipeline, Retry, format_export_marker_key};
 use tercet_log::Slot;
 use tercet_resp::Value;
@@ -13,14 +14,24 @@ use tercet_resp::Value;
 use super::marker::{Contents, Marker, PROMOTION_RUN_ID};
 
 #[derive(Debug, thiserror::Error)]
-#[error("the standby is being promoted")]
+#[error("the standby has been promoted")]
 pub struct Promoted;
+
+/// Has the fence's [`Marker::promotion_id`].
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("another promotion has begun")]
+pub struct Fenced(pub Option<PromotionId>);
 
 #[derive(Clone)]
 pub struct Target {
     pub client: ClusterClient,
     pub cluster_id: ClusterId,
     pub role_id: NonZeroU64,
+}
+
+/// The list that collects the parts of a large change. The tools of every release skip a key with this suffix.
+pub fn format_parts_key(slot: Slot) -> String {
+    format_export_marker_key(slot) + ":run"
 }
 
 pub fn generate_role(state: StandbyState) -> StandbyRole {
@@ -49,10 +60,11 @@ pub async fn read_role(
 }
 
 impl Target {
-    pub fn add_call(&self, pipeline: &mut Pipeline, expected: &str, new: &str, effects: &[u8]) {
+    /// `operands` starts with the effects.
+    pub fn add_call(&self, pipeline: &mut Pipeline, expected: &str, new: &str, operands: &[&[u8]]) {
         let (key, role_id) = (format_export_marker_key(pipeline.slot), self.role_id.to_string());
         let header = ["STANDBY", "APPLY", &key, &role_id, expected, new].map(str::as_bytes);
-        pipeline.add_command(&[&header[..], &[effects]].concat());
+        pipeline.add_command(&[&header[..], operands].concat());
     }
 
     /// Returns the last reply of each pipeline, as text. After a retry, its earlier calls have found a later marker.
@@ -78,7 +90,7 @@ impl Target {
                 Some(role) if role.id == self.role_id => {
                     retry.wait_after(io::Error::other(error).into()).await?
                 }
-                Some(StandbyRole { state: StandbyState::Promoted, .. }) => bail!(Promoted),
+                Some(StandbyRole { state: StandbyState::Promoted(_), .. }) => bail!(Promoted),
                 _ => bail!("the target has taken another role"),
             }
         }
@@ -97,33 +109,62 @@ impl Target {
         Ok(calls.iter().map(|call| call.slot).zip(self.execute_calls(&calls).await?).collect())
     }
 
-    /// Gives the markers of `slots` to `run_id`, which fences their exporter. `edit` can change more of each.
+    /// Returns the least `maxmemory` of the compute nodes.
+    pub async fn read_memory_limit(&self) -> Result<usize> {
+        let replies = self.client.query_each_node(&["INFO", "memory"]).await?;
+        let lines = replies.iter().filter_map(Value::as_str).flat_map(str::lines);
+        let limits = lines.filter_map(|line| line.strip_prefix("maxmemory:")?.parse().ok());
+        limits.min().context("the standby's INFO has no maxmemory")
+    }
+
+    pub async fn is_fence_active(&self, Fenced(promotion_id): Fenced) -> Result<bool> {
+        Ok(is_fence_active(promotion_id, self.role_id, read_role(&self.client, None).await?.1))
+    }
+
+    /// Fails if one of the markers `texts` belongs to a promotion, other than `own_id`, that can still finish.
+    async fn check_fences(
+        &self,
+        texts: impl Iterator<Item = &String>,
+        own_id: Option<PromotionId>,
+    ) -> Result<()> {
+        let markers = texts.filter_map(|text| Marker::parse(text, self.role_id));
+        let fences = markers.filter(|marker| {
+            marker.run_id == PROMOTION_RUN_ID && (own_id.is_none() || marker.promotion_id != own_id)
+        });
+        for promotion_id in BTreeSet::from_iter(fences.map(|marker| marker.promotion_id)) {
+            ensure!(!self.is_fence_active(Fenced(promotion_id)).await?, Fenced(promotion_id));
+        }
+        Ok(())
+    }
+
+    /// Gives the markers of `slots` to `run_id`, which fences their exporter.
     pub async fn claim_markers(
         &self,
         slots: impl Iterator<Item = Slot>,
         run_id: u64,
-        edit: impl Fn(&mut Marker),
+        promotion_id: Option<PromotionId>,
     ) -> Result<BTreeMap<Slot, Marker>> {
         let (mut texts, mut claimed) = (self.read_marker_texts(slots).await?, BTreeMap::new());
         while !texts.is_empty() {
+            // Only an unplanned promotion, whose own fence never ends, may replace an active one.
+            if (run_id, promotion_id) != (PROMOTION_RUN_ID, None) {
+                self.check_fences(texts.values(), promotion_id).await?;
+            }
             let (mut calls, mut markers) = (Vec::new(), Vec::new());
             for (slot, text) in std::mem::take(&mut texts) {
                 let old = Marker::parse(&text, self.role_id);
-                if run_id != PROMOTION_RUN_ID
-                    && old.is_some_and(|old| old.run_id == PROMOTION_RUN_ID)
-                {
-                    bail!(Promoted);
-                }
                 let absent = Marker {
                     role_id: self.role_id,
                     run_id,
                     contents: Contents::generate_partial(),
                     progress: None,
+                    promotion_id,
+                    part_count: 0,
                 };
-                let mut marker = Marker { run_id, ..old.unwrap_or(absent) };
-                edit(&mut marker);
+                let marker =
+                    Marker { run_id, promotion_id, part_count: 0, ..old.unwrap_or(absent) };
                 let mut call = Pipeline::new(slot);
-                self.add_call(&mut call, &text, &marker.to_string(), &[]);
+                self.add_call(&mut call, &text, &marker.to_string(), &[b""]);
                 calls.push(call);
                 markers.push((slot, marker));
             }

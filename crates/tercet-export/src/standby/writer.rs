@@ -1,6 +1,6 @@
 //! Writes snapshots and records to the standby, and keeps track of what each of its slots holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -8,20 +8,27 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
-use tercet_data::effect::decode_effects;
+use tercet_cluster::PromotionId;
+use tercet_data::End;
+use tercet_data::effect::{EffectEncoder, Opcode, decode_effects};
 use tercet_loader::{Pipeline, is_marker};
 use tercet_log::Slot;
 use tercet_reader::{Item, ItemSink, LogRecord, Position, Positions};
 
 use super::marker::{Contents, Marker, PROMOTION_RUN_ID, Progress};
-use super::snapshot::divide_snapshot;
-use super::target::{Promoted, Target};
+use super::snapshot::{PART_BYTES, divide_snapshot};
+use super::target::{Fenced, Target, format_parts_key};
 use crate::parallel::write_by_slot;
 
 /// A call ends with the record that reaches this size.
 const CALL_BYTES: usize = 1 << 20;
-/// A request's argument is limited to 512 MiB. The slot of a larger record is copied in parts instead.
+/// It also ends before a record that would exceed this many keys, since all of them must be in memory at once.
+const CALL_KEY_COUNT: usize = 8;
+/// Larger effects are sent in parts. A node with 256 MB of memory accepts such a request.
+const MAX_CALL_BYTES: usize = PART_BYTES + (64 << 10);
+/// The standby holds several copies of a record while it applies it. The slot of a larger record is copied instead.
 const MAX_RECORD_BYTES: usize = 256 << 20;
+const RECORD_MEMORY_DIVISOR: usize = 8;
 const FLUSH_BYTES: usize = 8 << 20;
 /// Each writes a part of the slots, on its own connections.
 const SINK_COUNT: usize = 4;
@@ -38,6 +45,7 @@ pub struct Writer {
     pub target: Target,
     pub slots: RangeInclusive<Slot>,
     run_id: u64,
+    max_record_bytes: usize,
     states: Mutex<BTreeMap<Slot, SlotState>>,
     pub record_count: AtomicU64,
 }
@@ -50,18 +58,43 @@ struct Calls {
     /// Of the next call, with the position that it reaches.
     effects: Vec<u8>,
     position: Option<Position>,
+    key_hashes: HashSet<u64>,
     awaits_snapshot: bool,
 }
 
 impl Calls {
-    fn add_call(&mut self, target: &Target, marker: Marker, effects: &[u8]) {
-        target.add_call(&mut self.pipeline, &self.marker.to_string(), &marker.to_string(), effects);
+    fn add_request(&mut self, target: &Target, marker: Marker, operands: &[&[u8]]) {
+        target.add_call(
+            &mut self.pipeline,
+            &self.marker.to_string(),
+            &marker.to_string(),
+            operands,
+        );
         self.marker = marker;
+    }
+
+    /// The standby applies `effects` atomically, whatever their size.
+    fn add_call(&mut self, target: &Target, marker: Marker, effects: &[u8]) {
+        if effects.len() <= MAX_CALL_BYTES {
+            return self.add_request(target, marker, &[effects]);
+        }
+        let key = format_parts_key(self.pipeline.slot);
+        for (index, part) in effects.chunks(PART_BYTES).enumerate() {
+            let mut push = Vec::new();
+            let mut encoder = EffectEncoder::new(&mut push, 0, key.as_bytes());
+            if index == 0 {
+                encoder.put_empty_value(Opcode::PutList, None);
+            }
+            encoder.push_elements(End::Back, [part]);
+            self.add_request(target, Marker { part_count: index + 1, ..self.marker }, &[&push]);
+        }
+        self.add_request(target, marker, &[b"", key.as_bytes()]);
     }
 
     fn finish_records(&mut self, target: &Target) {
         if let Some(position) = self.position.take() {
             let effects = std::mem::take(&mut self.effects);
+            self.key_hashes.clear();
             self.add_call(
                 target,
                 Marker { contents: Contents::At(position), ..self.marker },
@@ -72,19 +105,24 @@ impl Calls {
 }
 
 impl Writer {
-    pub fn new(target: Target, slots: RangeInclusive<Slot>) -> Self {
-        let run_id = rand::random_range(PROMOTION_RUN_ID + 1..=u64::MAX);
-        Self { target, slots, run_id, states: Mutex::default(), record_count: AtomicU64::new(0) }
-    }
-
     /// Supersedes any earlier exporter of the slots.
-    pub async fn claim_slots(&self) -> Result<()> {
-        let markers = self.target.claim_markers(self.slots.clone(), self.run_id, |_| {}).await?;
+    pub async fn claim_slots(target: Target, slots: RangeInclusive<Slot>) -> Result<Self> {
+        let run_id = rand::random_range(PROMOTION_RUN_ID + 1..=u64::MAX);
+        let markers = target.claim_markers(slots.clone(), run_id, None).await?;
+        let max_record_bytes = target.read_memory_limit().await? / RECORD_MEMORY_DIVISOR;
+        let max_record_bytes = max_record_bytes.clamp(MAX_CALL_BYTES, MAX_RECORD_BYTES);
         let create_state = |(slot, marker): (Slot, Marker)| {
             (slot, SlotState { marker, awaits_snapshot: marker.get_position().is_none() })
         };
-        *self.states.lock() = markers.into_iter().map(create_state).collect();
-        Ok(())
+        let states = Mutex::new(markers.into_iter().map(create_state).collect());
+        Ok(Self {
+            target,
+            slots,
+            run_id,
+            max_record_bytes,
+            states,
+            record_count: AtomicU64::new(0),
+        })
     }
 
     /// Returns where reading continues.
@@ -114,6 +152,7 @@ impl Writer {
             marker,
             effects: Vec::new(),
             position: None,
+            key_hashes: HashSet::new(),
             awaits_snapshot,
         }
     }
@@ -122,7 +161,9 @@ impl Writer {
     pub fn check_marker(&self, text: &str) -> Result<Marker> {
         match Marker::parse(text, self.target.role_id) {
             Some(marker) if marker.run_id == self.run_id => Ok(marker),
-            Some(Marker { run_id: PROMOTION_RUN_ID, .. }) => bail!(Promoted),
+            Some(Marker { run_id: PROMOTION_RUN_ID, promotion_id, .. }) => {
+                bail!(Fenced(promotion_id))
+            }
             _ => bail!("another export has superseded this one"),
         }
     }
@@ -157,10 +198,13 @@ impl Writer {
     /// Replaces this process's marker `text` with one that no earlier call expects.
     async fn reset_marker(&self, slot: Slot, mut text: String) -> Result<Marker> {
         loop {
-            let marker =
-                Marker { contents: Contents::generate_partial(), ..self.check_marker(&text)? };
+            let marker = Marker {
+                contents: Contents::generate_partial(),
+                part_count: 0,
+                ..self.check_marker(&text)?
+            };
             let mut call = Pipeline::new(slot);
-            self.target.add_call(&mut call, &text, &marker.to_string(), &[]);
+            self.target.add_call(&mut call, &text, &marker.to_string(), &[b""]);
             text = self.target.execute_calls(&[call]).await?.remove(0);
             if text == marker.to_string() {
                 return Ok(marker);
@@ -180,13 +224,15 @@ impl Writer {
     }
 
     /// Stores the time for a promotion, and reports it for the metric.
-    pub async fn write_progress(&self, complete_time_ms: u64, is_final: bool) -> Result<()> {
+    pub async fn write_progress(
+        &self,
+        complete_time_ms: u64,
+        promotion_id: Option<PromotionId>,
+    ) -> Result<()> {
         let (first_slot, last_slot) = self.slots.clone().into_inner();
-        let (mut calls, progress) = (
-            self.start_calls(first_slot),
-            Some(Progress { last_slot, complete_time_ms, is_final }),
-        );
-        calls.add_call(&self.target, Marker { progress, ..calls.marker }, &[]);
+        let (mut calls, progress) =
+            (self.start_calls(first_slot), Some(Progress { last_slot, complete_time_ms }));
+        calls.add_call(&self.target, Marker { progress, promotion_id, ..calls.marker }, &[]);
         let numbers =
             [self.target.role_id.get(), first_slot.into(), last_slot.into(), complete_time_ms]
                 .map(|number| number.to_string());
@@ -214,17 +260,28 @@ impl StandbySink {
     fn add_record(&mut self, LogRecord { slot, position, effects, .. }: LogRecord) -> Result<()> {
         let writer = &self.writer;
         let calls = self.calls.entry(slot).or_insert_with(|| writer.start_calls(slot));
-        if effects.len() > MAX_RECORD_BYTES {
-            writer.request_copy(slot, &format!("a write exceeds {MAX_RECORD_BYTES} bytes"));
+        if effects.len() > writer.max_record_bytes {
+            writer
+                .request_copy(slot, &format!("a write exceeds {} bytes", writer.max_record_bytes));
             calls.awaits_snapshot = true;
         }
         if calls.awaits_snapshot {
             return Ok(());
         }
+        let hashes = decode_effects(&effects).flatten().map(|effect| effect.key_hash);
+        let mut new_hashes = hashes.filter(|hash| !calls.key_hashes.contains(hash));
+        let has_excess_keys =
+            new_hashes.nth(CALL_KEY_COUNT.saturating_sub(calls.key_hashes.len())).is_some();
+        if has_excess_keys || calls.effects.len() + effects.len() > MAX_CALL_BYTES {
+            calls.finish_records(&writer.target);
+        }
         for effect in decode_effects(&effects) {
             let effect = effect?;
             if !is_marker(effect.key) {
                 calls.effects.extend_from_slice(effect.encoded);
+                if calls.key_hashes.len() < CALL_KEY_COUNT {
+                    calls.key_hashes.insert(effect.key_hash);
+                }
             }
         }
         calls.position = Some(position);

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use rustix::process::Signal;
 use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, Role, Value, wait_until};
@@ -11,14 +11,14 @@ use crate::contents::{describe_difference, read_contents, wait_for_equal_content
 use crate::data_set::*;
 use crate::support::*;
 
-const WRITE_ERROR: &str = "this cluster is a standby";
+pub const WRITE_ERROR: &str = "this cluster is a standby";
 const COMPLETE_TIME_METRIC: &str = "tercet_compute_standby_complete_timestamp_seconds";
 
-fn get_address(cluster: &Cluster) -> String {
+pub fn get_address(cluster: &Cluster) -> String {
     cluster.get_addresses(Role::Compute).remove(0)
 }
 
-fn start_export(source: &Cluster, standby: &Cluster, flags: &[&str]) -> Tool {
+pub fn start_export(source: &Cluster, standby: &Cluster, flags: &[&str]) -> Tool {
     let mut exporter =
         Tool::spawn(source, &[&["export", "--target", &get_address(standby)], flags].concat());
     exporter.wait_for_text("Following");
@@ -26,7 +26,12 @@ fn start_export(source: &Cluster, standby: &Cluster, flags: &[&str]) -> Tool {
 }
 
 #[track_caller]
-fn assert_export_fails(source: &Cluster, target: &Cluster, flags: &[&str], expected_message: &str) {
+pub fn assert_export_fails(
+    source: &Cluster,
+    target: &Cluster,
+    flags: &[&str],
+    expected_message: &str,
+) {
     let address = get_address(target);
     assert_fails_with(
         source.build_command(&[&["export", "--target", &address], flags].concat()),
@@ -34,17 +39,25 @@ fn assert_export_fails(source: &Cluster, target: &Cluster, flags: &[&str], expec
     );
 }
 
-fn start_two_clusters() -> [Cluster; 2] {
+pub fn start_two_clusters() -> [Cluster; 2] {
     [(); 2].map(|()| Cluster::builder().compute_nodes(1).start())
 }
 
 #[track_caller]
-fn wait_for_reply(client: &mut ClusterClient, command: &str, expected: impl Into<Value>) {
+pub fn wait_for_reply(client: &mut ClusterClient, command: &str, expected: impl Into<Value>) {
     let expected = expected.into();
     wait_until(command, DEFAULT_TIMEOUT, || call_all(client, &[command])[0] == expected);
 }
 
-fn wait_for_equal_keys(source: &Cluster, standby: &Cluster) {
+#[track_caller]
+pub fn wait_for_write_refusal(cluster: &Cluster) {
+    let mut client = cluster.connect();
+    wait_until("a refused write", DEFAULT_TIMEOUT, || {
+        client.call(["DEL", "probe"]).as_error().is_some_and(|error| error.contains(WRITE_ERROR))
+    });
+}
+
+pub fn wait_for_equal_keys(source: &Cluster, standby: &Cluster) {
     let mut client = standby.connect();
     wait_for_equal_contents(&mut source.connect(), || read_contents(&mut client));
 }
@@ -62,7 +75,7 @@ fn append_numbers(cluster: &Cluster, is_stopped: &AtomicBool) -> Vec<SystemTime>
 }
 
 /// Checks that each list is a prefix of what was appended, and returns the first number that is missing.
-fn find_first_missing_number(cluster: &Cluster) -> usize {
+pub fn find_first_missing_number(cluster: &Cluster) -> usize {
     let mut client = cluster.connect();
     let find_missing = |index: usize| {
         let reply = client.call_until_success(["LRANGE", &format!("list:{index}"), "0", "-1"]);
@@ -92,9 +105,11 @@ fn standby_equals_the_source_through_faults_of_both_and_kills() {
         5 => _ = standby.add_node(Role::Compute, "c"),
         _ => exporters[step % 2].restart(),
     });
+    // Both sides then keep their last contents.
+    for cluster in [&source, &standby] {
+        cluster.connect().call_until_success(["CONFIG", "SET", "import-clock-ms", "1"]);
+    }
     source.run_command(&["demote"]);
-    // Both sides then have their last contents.
-    standby.connect().call_until_success(["CONFIG", "SET", "import-clock-ms", "1"]);
     let output = standby.run_command(&["promote", "--wait", "60s"]);
     assert!(output.contains("It has every write of the source"), "{output}");
     assert_eq!(
@@ -143,7 +158,9 @@ fn standby_serves_reads_and_changes_only_with_the_source() {
         &mut client,
         &["CONFIG SET import-clock-ms 1000", "HSET session a 1", "PEXPIREAT session 2000"],
     );
-    wait_for_reply(&mut standby_client, "PTTL session", Value::Integer(0));
+    call_all(&mut client, &["SET {session}written 1"]);
+    wait_for_reply(&mut standby_client, "GET {session}written", "1");
+    assert_eq!(standby_client.call(["PTTL", "session"]), Value::Integer(-2));
     call_all(&mut client, &["PERSIST session", "HSET session b 2", "CONFIG SET import-clock-ms 0"]);
     wait_for_reply(&mut standby_client, "HLEN session", Value::Integer(2));
 
@@ -218,11 +235,14 @@ fn unplanned_promotion_keeps_prefixes_and_fences_the_exporter() {
         output.split("acknowledged before ").nth(1).and_then(|rest| rest.split(".\n").next());
     let complete_time = humantime::parse_rfc3339(time.expect(&output)).unwrap();
     let missing_number = find_first_missing_number(&standby);
+    // `changes --since` compares when the missing write executed, which can be a commit timeout before its reply.
+    let complete_time = complete_time + Duration::from_secs(4);
     assert!(start < complete_time && complete_time <= reply_times[missing_number], "{output}");
 
     let expected = read_contents(&mut standby.connect());
     exporter.send_signal(Signal::CONT);
     exporter.assert_exit(0, "");
+    wait_for_write_refusal(&source);
     exporter.restart();
     exporter.assert_exit(1, "it has been promoted");
     assert_eq!(describe_difference(&expected, &read_contents(&mut standby.connect())), None);
@@ -237,9 +257,11 @@ fn undone_demotion_does_not_permit_a_promotion() {
     let mut exporter = Tool::spawn(&source, &["export", "--target", &addresses]);
     exporter.wait_for_text("Following");
     source.run_command(&["demote"]);
-    let (mut client, marker_key) = (standby.connect(), tercet_loader::format_export_marker_key(0));
-    wait_until("the final progress", DEFAULT_TIMEOUT, || {
-        client.call_until_success(["GET", &marker_key]).as_str().unwrap().ends_with("true")
+    let mut client = standby.connect();
+    let start_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let node = standby.node(standby.find_nodes(Role::Compute)[0]);
+    wait_until("progress after the demotion", DEFAULT_TIMEOUT, || {
+        node.read_metric(COMPLETE_TIME_METRIC) > start_seconds + 1
     });
     exporter.stop();
     source.run_command(&["promote"]);
@@ -282,6 +304,69 @@ fn demoted_source_overwrites_no_cluster() {
         Tool::spawn(&outdated, &["export", "--target", &get_address(&current), "--overwrite"]);
     exporter.assert_exit(1, "the source is demoted too");
     assert_eq!(current.connect().call_until_success(["GET", "key"]), "value".into());
+}
+
+#[test]
+fn expired_keys_are_absent_in_a_lagging_standby_and_in_a_demoted_cluster() {
+    let [source, standby] = start_two_clusters();
+    let (mut client, mut standby_client) = (source.connect(), standby.connect());
+    let mut exporter = start_export(&source, &standby, &[]);
+    // The source deletes nothing until the exporter has stopped.
+    call_all(
+        &mut client,
+        &[
+            "CONFIG SET import-clock-ms 1000",
+            "SET {a}lock value PXAT 2000",
+            "HSET {a}grants admin 1 player 1",
+            "HPEXPIREAT {a}grants 2000 FIELDS 1 admin",
+            "SET {a}written 1",
+        ],
+    );
+    wait_for_reply(&mut standby_client, "GET {a}written", "1");
+    exporter.stop();
+    let reads = ["GET {a}lock", "PTTL {a}lock", "HKEYS {a}grants", "KEYS {a}l*"];
+    let expected = [
+        Value::Null,
+        Value::Integer(-2),
+        Value::Array(vec!["player".into()]),
+        Value::Array(vec![]),
+    ];
+    for _ in 0..2 {
+        assert_eq!(call_all(&mut standby_client, &reads), expected);
+    }
+
+    // The reads have deleted nothing.
+    call_all(&mut client, &["PERSIST {a}lock", "APPEND {a}lock s", "SET {a}session 1 PXAT 2000"]);
+    exporter.restart();
+    wait_for_reply(&mut standby_client, "GET {a}lock", "values");
+    assert!(!exporter.read_log().contains("again"), "{}", exporter.read_log());
+
+    source.run_command(&["demote"]);
+    call_all(&mut client, &["CONFIG SET import-clock-ms 0"]);
+    assert_eq!(
+        call_all(&mut client, &["GET {a}session", "HGET {a}grants admin"]),
+        [Value::Null, Value::Null]
+    );
+}
+
+#[test]
+fn incomplete_slots_are_neither_read_nor_promoted() {
+    let [source, standby] = start_two_clusters();
+    // Their slots are 3300 and 15495.
+    call_all(&mut source.connect(), &["SET b copied", "SET a missing"]);
+    let _exporter = start_export(&source, &standby, &["--slots", "0-7999"]);
+    let mut connection = standby.connect().connect_to_owner("a").unwrap();
+    assert_eq!(connection.call(["GET", "b"]), "copied".into());
+    let reply = connection.call(["GET", "a"]);
+    assert!(reply.as_error().is_some_and(|error| error.starts_with("LOADING")), "{reply:?}");
+    assert_fails_with(
+        standby.build_command(&["promote", "--abandon-source"]),
+        "8384 of its slots are incomplete",
+    );
+    call_all(&mut source.connect(), &["SET b changed"]);
+    wait_for_reply(&mut standby.connect(), "GET b", "changed");
+    standby.run_command(&["promote", "--abandon-source", "--accept-incomplete-slots"]);
+    assert_eq!(connection.call(["GET", "a"]), Value::Null);
 }
 
 #[test]

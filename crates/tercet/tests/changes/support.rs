@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
@@ -84,10 +84,19 @@ impl Tool {
         self.child = self.command.spawn().unwrap();
     }
 
+    /// Returns `None` while it runs.
+    pub fn get_status(&mut self) -> Option<ExitStatus> {
+        self.child.try_wait().unwrap()
+    }
+
+    #[track_caller]
+    pub fn wait_for_exit(&mut self) -> ExitStatus {
+        wait_for_value("the command exits", DEFAULT_TIMEOUT, || self.get_status())
+    }
+
     #[track_caller]
     pub fn assert_exit(&mut self, expected_code: i32, expected_text: &str) {
-        let status =
-            wait_for_value("the command exits", DEFAULT_TIMEOUT, || self.child.try_wait().unwrap());
+        let status = self.wait_for_exit();
         let log = self.read_log();
         assert!(
             status.code() == Some(expected_code) && log.contains(expected_text),

@@ -47,6 +47,14 @@ fn count_slot(execution: &mut Execution) -> Result<SlotCount, Visit> {
 
 impl ServerContext<'_> {
     pub(super) async fn write_key_count(&mut self, slots: SlotRange) -> CommandResult {
+        self.count_keys(slots).await.map(|key_count| self.reply.write_count(key_count))
+    }
+
+    /// Counts only the keys of this node's slots.
+    pub(in crate::commands) async fn count_keys(
+        &mut self,
+        slots: SlotRange,
+    ) -> CommandResult<usize> {
         let (node, arrival) = (self.node, self.session.arrival);
         // A transaction or script may have changes that are in no log yet.
         let uses_cache = self.origin == Origin::Client && slots == SlotRange::ALL;
@@ -77,6 +85,6 @@ impl ServerContext<'_> {
         };
         let command = (slots == SlotRange::ALL).then_some(KeyspaceCommand::DbSize);
         let result = Box::pin(self.visit_slots(command, slots, Access::Read, skip, step)).await;
-        result.map(|()| self.reply.write_count(cached_key_count + visited_key_count))
+        result.map(|()| cached_key_count + visited_key_count)
     }
 }

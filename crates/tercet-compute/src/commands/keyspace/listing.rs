@@ -61,7 +61,7 @@ impl Listing<'_> {
         }
         // Each change can remove one listed key.
         let limit = limit.saturating_add(keys.count_changes());
-        let result = execution.with_transaction(|transaction| {
+        let result = execution.with_read_transaction(|transaction| {
             transaction.scan(pass.cursor, SCAN_BATCH_SIZE, |key, _| {
                 if keys.length < limit && matcher.check_key(pattern, key) {
                     keys.push(key);

@@ -138,7 +138,7 @@ impl<'a> ScanCall<'a> {
     fn scan_table(&mut self, slot: Slot, execution: &mut Execution) -> Visit {
         let old_remaining_count = self.remaining_count;
         let (key_hash, count) = (self.cursor.key_hash, self.remaining_count.min(SCAN_BATCH_SIZE));
-        let result = execution.with_transaction(|transaction| {
+        let result = execution.with_read_transaction(|transaction| {
             transaction.scan(key_hash, count, |key, value_type| self.add_key(key, value_type))
         });
         if let Some(future) = self.matcher.finish_batch() {
@@ -174,7 +174,7 @@ impl<'a> ScanCall<'a> {
         let segments =
             residency.read_segments(targets.clone(), self.cursor.key_hash..=u64::MAX).await?;
         self.read_count += 1;
-        let max_clock_ms = node.metadata.get_max_clock_ms();
+        let max_clock_ms = node.metadata.get_current().settings.max_clock_ms;
         let now_ms = residency.read_expiry_time_ms(slots[0]).min(max_clock_ms);
         for (target, segment) in targets.into_iter().zip(segments) {
             let old_remaining_count = self.remaining_count;

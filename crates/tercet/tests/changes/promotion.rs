@@ -1,0 +1,181 @@
+//! Failovers that are interrupted, called off and repeated.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::sleep;
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rustix::process::Signal;
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Value, wait_for_value, wait_until};
+
+use crate::data_set::*;
+use crate::standby::*;
+use crate::support::*;
+
+fn read_role(cluster: &Cluster) -> String {
+    let reply = cluster.connect().call_until_success(["STANDBY", "ROLE"]);
+    reply.as_array().unwrap()[1].as_str().unwrap().to_owned()
+}
+
+/// Starts a promotion, and kills it once it has fenced the exporter. Returns false if it has finished first.
+fn try_interrupt_promotion(standby: &Cluster) -> bool {
+    let (mut client, marker_key) = (standby.connect(), tercet_loader::format_export_marker_key(0));
+    let mut promotion = Tool::spawn(standby, &["promote", "--wait", "60s"]);
+    let mut is_fenced = || {
+        let marker = client.call_until_success(["GET", &marker_key]);
+        marker.as_str().is_none_or(|marker| marker.split(' ').nth(1) == Some("0"))
+    };
+    while !is_fenced() {
+        assert_eq!(promotion.get_status(), None, "{}", promotion.read_log());
+    }
+    drop(promotion);
+    !read_role(standby).contains("promoted")
+}
+
+#[test]
+fn interrupted_promotion_is_called_off_and_proves_nothing_later() {
+    let (source, standby, mut exporter) =
+        wait_for_value("an interruption", DEFAULT_TIMEOUT * 3, || {
+            let [source, standby] = start_two_clusters();
+            let exporter = start_export(&source, &standby, &[]);
+            source.run_command(&["demote"]);
+            try_interrupt_promotion(&standby).then_some((source, standby, exporter))
+        });
+    // Without an exporter, the source cannot know whether the standby has been promoted.
+    exporter.send_signal(Signal::STOP);
+    assert_fails_with(source.build_command(&["promote", "--wait", "500ms"]), "may have been");
+    exporter.send_signal(Signal::CONT);
+    source.run_command(&["promote", "--wait", "60s"]);
+    call_all(&mut source.connect(), &["SET key value"]);
+    assert_fails_with(standby.build_command(&["promote", "--wait", "1s"]), "was not promoted");
+    wait_for_reply(&mut standby.connect(), "GET key", "value");
+
+    source.run_command(&["demote"]);
+    standby.run_command(&["promote", "--wait", "60s"]);
+    exporter.assert_exit(0, "");
+    source.run_command(&["demote"]);
+    assert_fails_with(source.build_command(&["promote"]), "has replaced it");
+    source.run_command(&["promote", "--abandon-standby"]);
+}
+
+/// A supervisor restarts the exporter when its region returns.
+#[test]
+fn returning_source_is_demoted_and_overwrites_nothing() {
+    let [source, standby] = start_two_clusters();
+    start_export(&source, &standby, &[]).stop();
+    standby.run_command(&["promote", "--abandon-source"]);
+    call_all(&mut standby.connect(), &["SET key value"]);
+    assert_export_fails(&source, &standby, &["--overwrite"], "it has been promoted");
+    wait_for_write_refusal(&source);
+
+    standby.run_command(&["demote"]);
+    assert_export_fails(&source, &standby, &["--overwrite"], "the source is demoted too");
+    assert_eq!(standby.connect().call_until_success(["GET", "key"]), "value".into());
+}
+
+/// The source returns only after the promoted cluster has been demoted, so it still accepts writes.
+#[test]
+fn source_that_missed_the_promotion_overwrites_nothing() {
+    let [source, standby] = start_two_clusters();
+    start_export(&source, &standby, &[]).stop();
+    standby.run_command(&["promote", "--abandon-source"]);
+    call_all(&mut standby.connect(), &["SET key value"]);
+    standby.run_command(&["demote"]);
+    let mut exporter =
+        Tool::spawn(&source, &["export", "--target", &get_address(&standby), "--overwrite"]);
+    exporter.assert_exit(1, "it may have newer keys");
+    assert_eq!(standby.connect().call_until_success(["GET", "key"]), "value".into());
+}
+
+/// Increments a counter in each of 20 slots in turn. Returns how many increments were acknowledged.
+fn increment_counters(cluster: &Cluster, is_stopped: &AtomicBool) -> i64 {
+    let (mut client, mut acknowledged_count) = (cluster.connect(), 0);
+    while !is_stopped.load(Relaxed) {
+        match client.call(["INCR", &format!("counter:{}", acknowledged_count % 20)]) {
+            Value::Integer(_) => acknowledged_count += 1,
+            reply => assert!(format!("{reply:?}").contains(WRITE_ERROR), "{reply:?}"),
+        }
+        sleep(Duration::from_millis(2));
+    }
+    acknowledged_count
+}
+
+fn sum_counters(cluster: &Cluster) -> i64 {
+    let mut client = cluster.connect();
+    let read = |index| client.call_until_success(["GET", &format!("counter:{index}")]).as_integer();
+    (0..20).filter_map(read).sum()
+}
+
+/// Starts, signals and restarts commands at random until the standby is promoted. Returns the steps.
+fn run_random_failover(
+    source: &Cluster,
+    standby: &Cluster,
+    random: &mut ChaCha8Rng,
+) -> Vec<String> {
+    let mut exporter = start_export(source, standby, &["--overwrite"]);
+    let (mut commands, mut steps) = (Vec::<Tool>::new(), Vec::new());
+    let signal_running = |tool: &mut Tool, signal| {
+        if tool.get_status().is_none() {
+            tool.send_signal(signal);
+        }
+    };
+    while steps.len() < 25 && !read_role(standby).contains("promoted") {
+        let step = random.random_range(0..11);
+        match step {
+            0 | 1 => commands.push(Tool::spawn(source, &["demote"])),
+            2 | 3 => commands.push(Tool::spawn(source, &["promote", "--wait", "2s"])),
+            4 | 5 => commands.push(Tool::spawn(standby, &["promote", "--wait", "3s"])),
+            // A paused process has lost its link, and its requests arrive late.
+            6 => signal_running(&mut exporter, Signal::STOP),
+            7 => signal_running(&mut exporter, Signal::CONT),
+            8 => exporter.restart(),
+            9 => {
+                commands.last_mut().into_iter().for_each(|tool| signal_running(tool, Signal::TERM))
+            }
+            _ => {
+                commands.last_mut().into_iter().for_each(|tool| signal_running(tool, Signal::STOP))
+            }
+        }
+        let delay_ms = random.random_range(0..500);
+        steps.push(format!("{step} for {delay_ms} ms"));
+        sleep(Duration::from_millis(delay_ms));
+    }
+    signal_running(&mut exporter, Signal::CONT);
+    // The paused commands race with this failover.
+    let mut paused_commands = commands.iter_mut();
+    wait_until("the promotion", DEFAULT_TIMEOUT * 2, || {
+        Tool::spawn(source, &["demote"]).wait_for_exit();
+        let mut promotion = Tool::spawn(standby, &["promote", "--wait", "5s"]);
+        sleep(Duration::from_millis(random.random_range(0..2000)));
+        paused_commands.by_ref().for_each(|tool| signal_running(tool, Signal::CONT));
+        promotion.wait_for_exit().success()
+    });
+    commands.iter_mut().chain([&mut exporter]).for_each(|tool| _ = tool.wait_for_exit());
+    steps
+}
+
+#[test]
+fn random_failovers_lose_no_write_and_leave_one_writable_cluster() {
+    let seed = std::env::var("PROMOTION_SEED").map_or(1, |seed| seed.parse().unwrap());
+    let (mut random, mut expected_sum) = (ChaCha8Rng::seed_from_u64(seed), 0);
+    let [first, second] = start_two_clusters();
+    for (source, standby) in [(&first, &second), (&second, &first)] {
+        let is_stopped = AtomicBool::new(false);
+        let steps = std::thread::scope(|scope| {
+            let writer = scope.spawn(|| increment_counters(source, &is_stopped));
+            let steps = scope.spawn(|| run_random_failover(source, standby, &mut random)).join();
+            is_stopped.store(true, Relaxed);
+            expected_sum += writer.join().unwrap();
+            steps.unwrap()
+        });
+        let reply = source.connect().call(["SET", "probe", "1"]);
+        assert!(format!("{reply:?}").contains(WRITE_ERROR), "seed {seed}, {steps:?}: {reply:?}");
+        assert_eq!(sum_counters(standby), expected_sum, "seed {seed}, {steps:?}");
+        assert_fails_with(
+            source.build_command(&["promote", "--wait", "200ms"]),
+            "was not promoted",
+        );
+    }
+}
