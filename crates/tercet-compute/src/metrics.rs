@@ -146,7 +146,7 @@ fn encode_commands(node: &Node, encoder: &mut DescriptorEncoder) -> fmt::Result 
     }
     let mut family =
         encoder.encode_descriptor("errors", "Error replies by code", None, MetricType::Counter)?;
-    for (code, count) in node.statistics.collect_errors() {
+    for (code, count) in node.statistics.collect_public_errors() {
         ConstCounter::new(count).encode(family.encode_family(&[("code", code)])?)?;
     }
     Ok(())

@@ -180,7 +180,7 @@ pub(super) fn define_groups() -> Vec<Group> {
                 define_server("client|no-evict", 3, "admin noscript loading stale @connection", ClientNoEvict).with_difference("Accepted without effect."),
                 define_server("client|no-touch", 3, "noscript loading stale @connection", ClientNoTouch),
                 define_server("client|pause", -3, "admin noscript loading stale @connection", ClientPause).with_difference("A read still deletes a key whose deadline has passed."),
-                define_server("client|reply", 3, "noscript loading stale no_multi @connection", ClientReply).with_difference("Refused in a transaction, whose reply it would cut short."),
+                define_server("client|reply", 3, "noscript loading stale no_multi @connection", ClientReply).with_difference("Refused in a transaction, whose reply it would cut short. If it would suppress the refusal of a write, other than MOVED, the connection is closed."),
                 define_server("client|setinfo", 4, "noscript loading stale @connection", ClientSetInfo).with_tips("request_policy:all_nodes response_policy:all_succeeded"),
                 define_server("client|setname", 3, "noscript loading stale @connection", ClientSetName).with_tips("request_policy:all_nodes response_policy:all_succeeded"),
                 define_server("client|tracking", -3, "noscript loading stale @connection", ClientTracking).with_difference("When a slot moves, its tracked keys are invalidated, and BCAST clients are told to drop everything. So is the target of a `REDIRECT` when the tracking connection is closed or reset."),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 pub(crate) use self::log::AclLog;
 pub(crate) use self::selector::Selector;
-pub(crate) use self::user::User;
+pub(crate) use self::user::{User, compute_digest};
 use crate::clients::Client;
 use crate::diagnostics::quote_argument;
 use crate::metadata_encoding::{decode_prefix, encode_value};
@@ -155,15 +155,6 @@ impl Users {
             return Err("The 'default' user cannot be removed");
         }
         Ok(names.iter().filter_map(|name| self.users.remove(*name)).count())
-    }
-
-    /// Whether some credentials that `previous` accepts for the client's user are no longer valid.
-    pub fn revokes_login(&self, previous: &Self, client: &Client) -> bool {
-        let name = client.details.lock().user_name.clone().into_bytes();
-        let Some((old, new)) = previous.find(&name).zip(self.find(&name)) else { return false };
-        let has_lost_password = old.accepts_any_password
-            || old.password_digests.iter().any(|digest| !new.password_digests.contains(digest));
-        old.is_enabled && (!new.is_enabled || (has_lost_password && !new.accepts_any_password))
     }
 
     /// Whether the client's user, one of `previous`, still exists and may use all of the client's

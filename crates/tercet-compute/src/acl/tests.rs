@@ -62,8 +62,8 @@ fn unchanged_default_user_follows_the_credentials() {
     let mut users = Users::new(None);
     users.apply_rules(b"alice", &[b"on"]).unwrap();
     let secured = Users::new(Some("secret")).decode(&users.encode()).unwrap();
-    assert!(secured.get_default().accepts_password(b"secret"));
-    assert!(!secured.get_default().accepts_password(b"other"));
+    assert!(secured.get_default().accepts_digest(Some(&compute_digest(b"secret"))));
+    assert!(!secured.get_default().accepts_digest(Some(&compute_digest(b"other"))));
 }
 
 #[test]

@@ -25,7 +25,7 @@ pub(crate) struct User {
     is_unrestricted: bool,
 }
 
-fn compute_digest(password: &[u8]) -> String {
+pub(crate) fn compute_digest(password: &[u8]) -> String {
     Sha256::digest(password).iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
@@ -52,8 +52,8 @@ impl User {
         }
     }
 
-    pub fn accepts_password(&self, password: &[u8]) -> bool {
-        let digest = compute_digest(password);
+    pub fn accepts_digest(&self, password_digest: Option<&str>) -> bool {
+        let digest = password_digest.unwrap_or_default();
         let is_match = |other: &String| other.as_bytes().ct_eq(digest.as_bytes()).into();
         self.is_enabled && (self.accepts_any_password || self.password_digests.iter().any(is_match))
     }

@@ -22,7 +22,7 @@ use crate::client_memory::{ClientMemory, UNCHARGED_BYTES};
 use crate::config::ComputeConfig;
 use crate::forwarding::OutcomeFormat;
 use crate::replica_endpoint::EndpointRole;
-use crate::replication::read_time;
+use crate::replication::{ClockReading, read_time};
 use crate::statistics::{Counter, RequestPhase};
 
 const MAX_EXPECTED_MAILBOX_BYTES: usize = 1 << 20;
@@ -59,6 +59,12 @@ pub(crate) enum Origin {
     Script,
 }
 
+pub(crate) struct Login {
+    pub arrival: ClockReading,
+    /// `None` if the connection has become `default` without AUTH.
+    pub password_digest: Option<String>,
+}
+
 /// What CLIENT LIST shows and seldom changes.
 #[derive(Default)]
 pub(crate) struct ClientDetails {
@@ -67,6 +73,7 @@ pub(crate) struct ClientDetails {
     /// The earlier users of a connection that has authenticated again while it was subscribed.
     pub subscriber_names: BTreeSet<String>,
     pub has_authenticated: bool,
+    pub unconfirmed_login: Option<Login>,
     /// Change it through [`Client::update_identity`].
     pub identity: ClientIdentity,
     pub flags: BTreeSet<char>,

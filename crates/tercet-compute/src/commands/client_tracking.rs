@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tercet_commands::{CommandError, CommandResult};
 
 use super::{ServerContext, parse_integer, parse_keyword, parse_switch, quote_argument};
+use crate::replica_endpoint::EndpointRole;
 use crate::tracking::{Tracker, TrackingMode, TrackingOptions};
 
 /// Sorts and deduplicates `prefixes`. Fails if one starts with another.
@@ -99,6 +100,12 @@ impl ServerContext<'_> {
         }
         let (tracker, current_mode) = self.session.tracking.clone().unzip();
         let mode = select_mode(modes, current_mode)?;
+        // A follower applies records only when a read needs them, so it cannot announce changes.
+        if mode == TrackingMode::Broadcast
+            && matches!(self.session.client.endpoints.role, EndpointRole::Follower(_))
+        {
+            return Err("a read replica sends no invalidations: enable BCAST on the primary".into());
+        }
         if mode == TrackingMode::Broadcast && options.prefixes.is_empty() {
             options.prefixes.push(Vec::new());
         }

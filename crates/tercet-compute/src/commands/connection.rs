@@ -10,19 +10,21 @@ use super::{
     Origin, ServerContext, make_coded_error, parse_integer, parse_keyword, parse_timeout_ms,
     quote_argument,
 };
-use crate::acl::{DEFAULT_USER_NAME, Denial};
-use crate::session::ReplyMode;
+use crate::acl::{DEFAULT_USER_NAME, Denial, compute_digest};
+use crate::clients::Login;
+use crate::session::{Credentials, ReplyMode};
 
 impl ServerContext<'_> {
     fn authenticate_user(&mut self, name: &[u8], password: &[u8]) -> CommandResult {
-        let user = self.session.metadata.users.find(name);
-        let Some(user) = user.filter(|user| user.accepts_password(password)).cloned() else {
+        let (user, digest) = (self.session.metadata.users.find(name), compute_digest(password));
+        let Some(user) = user.filter(|user| user.accepts_digest(Some(&digest))).cloned() else {
             let (name, denial) = (quote_argument(name), Denial::Authentication);
             self.session.record_denial(&name, &denial, self.origin);
             let message = "WRONGPASS invalid username-password pair or user is disabled.";
             return Err(make_coded_error(message));
         };
-        self.session.set_user(user, true);
+        let login = Login { arrival: self.session.earlier_arrival, password_digest: Some(digest) };
+        self.session.set_user(user, Credentials::Login(login));
         Ok(())
     }
 
@@ -120,7 +122,7 @@ impl ServerContext<'_> {
     pub(super) async fn execute_reset(&mut self) {
         self.session.release_registrations().await;
         self.session.set_protocol(Protocol::Resp2);
-        self.session.reset_user();
+        self.session.reset_user(self.session.earlier_arrival);
         self.session.reply_mode = ReplyMode::On;
         self.session.is_no_touch = false;
         let mut details = self.session.client.details.lock();

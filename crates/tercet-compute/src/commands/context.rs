@@ -12,7 +12,7 @@ use super::cross_slot::Aggregation;
 use crate::clients::Origin;
 use crate::execution::{Execution, MissingKeys, check_waiter_requirements};
 use crate::metadata::{Metadata, MetadataKey};
-use crate::node::Node;
+use crate::node::{LoginStatus, Node};
 use crate::owned_command::OwnedCommand;
 use crate::replication::read_clocks;
 use crate::session::SessionState;
@@ -223,13 +223,16 @@ impl ServerContext<'_> {
         mut update: impl AsyncFnMut(Arc<Metadata>) -> CommandResult<(Option<Vec<u8>>, R)>,
     ) -> CommandResult<R> {
         let fence = std::mem::take(&mut self.session.fence);
-        let user = self.session.user.clone();
+        let (node, user, client) =
+            (self.node, self.session.user.clone(), self.session.client.clone());
         let update = async |metadata: Arc<Metadata>| {
             // This node may have learned of a revocation only just now.
             let current_user = metadata.users.find_current_version(&user);
-            if current_user.is_none_or(|user| {
-                user.check_command(command.spec, &command.get_arguments()).is_err()
-            }) {
+            if node.verify_login(&client) == LoginStatus::Revoked
+                || current_user.is_none_or(|user| {
+                    user.check_command(command.spec, &command.get_arguments()).is_err()
+                })
+            {
                 return Err(CommandError::Coded(
                     format!("NOPERM User {} has lost the permission for this command", user.name)
                         .into(),

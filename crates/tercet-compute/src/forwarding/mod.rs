@@ -61,6 +61,7 @@ pub(crate) struct Request {
     pub scatters_retries: bool,
     /// The sender, and the slots that need a retry window if it fails.
     pub guarded_slots: Option<(NodeId, Vec<Slot>)>,
+    pub expects_valkey_json: bool,
 }
 
 /// Whether the process that `peer` describes is down or replaced.

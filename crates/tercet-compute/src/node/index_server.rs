@@ -94,6 +94,10 @@ impl Node {
                 && log.poll_lease(now, Waker::noop()) == Poll::Ready(Ok(()));
             is_served.then_some(())?;
             let position = LogPosition { epoch: log.epoch(), lsn: log.commit_lsn() };
+            // A write is announced when it executes, and a cache that reloads the key must see it.
+            if self.slots.tracking.has_broadcast_trackers() && log.last_lsn() > position.lsn {
+                return None;
+            }
             let time_ms = log.resolve_wall_clock_ms(now).min(max_clock_ms);
             if needs_confirmation {
                 min_renewal_time = min_renewal_time.min(renewal_time);

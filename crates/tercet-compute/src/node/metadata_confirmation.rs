@@ -36,8 +36,8 @@ pub(super) struct MetadataConfirmation {
     /// When the last query that a controller or peer has answered was started.
     query_time: watch::Sender<Time>,
     query_trigger: Notify,
-    /// No confirmation has followed a timeout, so clients may have logged in with revoked credentials.
-    pub has_timed_out: AtomicBool,
+    /// No confirmation has followed a timeout, so requests do not wait for one.
+    has_timed_out: AtomicBool,
 }
 
 impl Node {
@@ -94,9 +94,9 @@ impl Node {
     }
 
     /// Call before a new connection's session starts. The user `default` may have got a password.
-    pub async fn confirm_default_user(&self) {
+    pub async fn confirm_default_user(&self, accept_time: ClockReading) {
         if self.metadata.get_current().users.get_default().accepts_any_password {
-            self.confirm_metadata(read_clocks()).await;
+            self.confirm_metadata(accept_time).await;
         }
     }
 
@@ -123,8 +123,11 @@ impl Node {
             }
             // The task that follows the topology reports errors.
             _ = self.refresh_metadata();
-            has_timed_out.store(false, SeqCst);
             query_time.send_replace(start.monotonic);
+            // Otherwise a much later change of a password would close an idle connection.
+            if has_timed_out.swap(false, SeqCst) {
+                self.clients.collect_all().iter().for_each(|client| _ = self.verify_login(client));
+            }
         }
     }
 

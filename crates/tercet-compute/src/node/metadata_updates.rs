@@ -1,7 +1,6 @@
 //! Reads and changes the settings, users and functions that the controllers store.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use tercet_cluster::{ControllerError, MAX_METADATA_BYTES, Topology};
@@ -25,12 +24,9 @@ impl Node {
             self.apply_memory_limit(next.settings.max_memory_bytes);
             if !Arc::ptr_eq(&previous.users, &next.users) {
                 self.slots.tracking.set_users(&previous.users, next.users.clone());
-                let may_have_stale_logins = self.metadata_confirmation.has_timed_out.load(SeqCst);
                 for client in self.clients.collect_all() {
-                    if !next.users.permits_connection(&previous.users, &client)
-                        || (may_have_stale_logins
-                            && next.users.revokes_login(&previous.users, &client))
-                    {
+                    self.verify_login(&client);
+                    if !next.users.permits_connection(&previous.users, &client) {
                         client.request_close();
                     }
                 }

@@ -4,6 +4,7 @@ mod function_barrier;
 mod index_client;
 mod index_server;
 mod keyspace_check;
+mod logins;
 mod metadata_confirmation;
 mod metadata_updates;
 mod resumption;
@@ -25,6 +26,7 @@ use tercet_log::{NodeId, Slot, Time};
 use tercet_net::Network;
 use tercet_pipeline::SelfRedirects;
 
+pub(crate) use self::logins::LoginStatus;
 use self::metadata_confirmation::MetadataConfirmation;
 use crate::acl::AclLog;
 use crate::client_memory::ClientMemory;

@@ -40,6 +40,7 @@ use crate::config::{ComputeConfig, KEEPALIVE_TIME};
 use crate::event_loops::{Affinity, EventLoops};
 use crate::node::Node;
 use crate::replica_endpoint::EndpointRole;
+use crate::replication::{ClockReading, read_clocks};
 use crate::session::DetachedSession;
 use crate::statistics::{ThreadStatistics, Total};
 use crate::worker::Worker;
@@ -76,6 +77,7 @@ enum IncomingClient {
     Accepted {
         transport: Transport,
         endpoints: Endpoints,
+        accept_time: ClockReading,
         count_guard: ConnectionCountGuard,
     },
     /// With the events that its former loop has collected.
@@ -223,10 +225,11 @@ impl Acceptor {
             let event_loops = &reactors.event_loops;
             let index = if tls.is_some() { group } else { event_loops.select_loop(affinity) };
             event_loops.handles()[index].spawn(async move {
-                node.confirm_default_user().await;
+                let accept_time = read_clocks();
+node.confirm_default_user(accept_time).await;
                 match open_transport(stream, role, tls_acceptor).await {
                     Ok((transport, endpoints)) => {
-                        let client = IncomingClient::Accepted { transport, endpoints, count_guard };
+                        let client = IncomingClient::Accepted { transport, endpoints, accept_time, count_guard };
                         reactors.send_client(client, affinity);
                     }
                     Err(error) => {

@@ -203,9 +203,14 @@ impl Reactor {
 
     fn add_connection(&mut self, client: IncomingClient, affinity: Affinity) {
         let (connection, mut wake_target, events) = match client {
-            IncomingClient::Accepted { transport, endpoints, count_guard } => {
+            IncomingClient::Accepted { transport, endpoints, accept_time, count_guard } => {
                 let wake_target = WakeTarget::new();
-                let session = Session::new(self.worker, endpoints, wake_target.create_waker());
+                let session = Session::new(
+                    self.worker,
+                    endpoints,
+                    Some(accept_time),
+                    wake_target.create_waker(),
+                );
                 (Connection::new(transport, session, count_guard), wake_target, EventFlags::empty())
             }
             IncomingClient::Moved { connection, wake_target, events } => {

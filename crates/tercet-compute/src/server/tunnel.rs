@@ -77,7 +77,7 @@ async fn serve_tunnel(worker: &'static Worker, mut connection: Connection) {
         }
         let (remote, role) = (request.client_address, EndpointRole::Primary);
         let endpoints = Endpoints { remote, local: remote, file_descriptor: -1, role };
-        let mut session = Session::new(worker, endpoints, waker.clone());
+        let mut session = Session::new(worker, endpoints, None, waker.clone());
         session.adopt_client(&request);
         let result = execute_commands(&mut session, &request.commands, &mut connection).await;
         session.close().await;
@@ -213,6 +213,7 @@ mod tests {
                 awaits_loads: false,
                 scatters_retries: false,
                 guarded_slots: None,
+                expects_valkey_json: false,
             };
             sender.send(&request).await.unwrap();
             for stall in [20 * PARK_TIMEOUT, PARK_TIMEOUT] {

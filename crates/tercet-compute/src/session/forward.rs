@@ -16,7 +16,7 @@ use super::forwarded_pipeline::ForwardedPipeline;
 use super::forwarded_scripts::{copy_source, has_digest, has_source};
 use super::refusals::is_exec;
 use super::reroute::Reroute;
-use super::{BatchEnd, Session, SessionState};
+use super::{BatchEnd, Credentials, Session, SessionState};
 use crate::acl::User;
 use crate::clients::Client;
 use crate::execution::make_unserved_error;
@@ -379,8 +379,12 @@ impl Session {
             .users
             .find_remote_user(&request.user_name, request.user_creation_id)
             .cloned();
-        state.set_user(user.unwrap_or_else(|| User::new(&request.user_name).into()), true);
+        state.set_user(
+            user.unwrap_or_else(|| User::new(&request.user_name).into()),
+            Credentials::Forwarded,
+        );
         state.set_protocol(if request.is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 });
+        state.sender_expects_valkey_json = request.expects_valkey_json;
         state.client.outcome_format.store(Some(request.get_outcome_format()));
         state.pipeline.serve_tunnel(request.hop_count, request.get_behaviour());
         self.parser.set_limits(super::get_request_limits(state));

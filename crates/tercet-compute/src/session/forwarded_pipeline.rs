@@ -202,6 +202,9 @@ impl SessionState {
         written_slots: Vec<Slot>,
         format: OutcomeFormat,
     ) -> io::Result<Option<Tunnel>> {
+        if !self.node.confirm_login(&self.client).await {
+            return Ok(None);
+        }
         let open = self.node.tunnels.open(&self.node.network, peer, self.pipeline.get_hop_count());
         let Ok(mut tunnel) = self.await_peer(id, peer, open).await else { return Ok(None) };
         // A client that has only half-closed gets a redirect for this and each later request.
@@ -222,6 +225,7 @@ impl SessionState {
             has_typed_outcomes: format == OutcomeFormat::Typed,
             guarded_slots: Some((self.node.ownership.node_id, written_slots))
                 .filter(|(_, slots)| !behaviour.retry_window.is_zero() && !slots.is_empty()),
+            expects_valkey_json: self.expects_valkey_json(),
         };
         let connection = &mut tunnel.connection;
         let mut may_execute = !tunnel.is_new;

@@ -53,7 +53,7 @@ pub(crate) use self::refusals::find_command_scope;
 use self::replies::ReplyQueue;
 use self::request_timer::RequestTimer;
 use self::reroute::Reroute;
-pub(crate) use self::state::{ReplyMode, SessionState};
+pub(crate) use self::state::{Credentials, ReplyMode, SessionState};
 pub(crate) use self::transfer::DetachedSession;
 use crate::client_memory::UNCHARGED_BYTES;
 use crate::clients::{BlockState, Client, Endpoints};
@@ -133,12 +133,20 @@ pub(crate) struct Session<
 }
 
 impl Session {
-    /// `waker` must schedule a call of [`Self::advance`].
-    pub fn new(worker: &'static Worker, endpoints: Endpoints, waker: Waker) -> Self {
+    /// `waker` must schedule a call of [`Self::advance`]. A tunnel has no `accept_time`, and no user yet.
+    pub fn new(
+        worker: &'static Worker,
+        endpoints: Endpoints,
+        accept_time: Option<ClockReading>,
+        waker: Waker,
+    ) -> Self {
         let node = worker.node;
         let client = node.clients.register(&node.config, &node.client_memory, endpoints, waker);
         worker.statistics.add(Total::AcceptedConnections, 1);
         let mut state = Box::new(SessionState::new(worker, client));
+        if let Some(time) = accept_time {
+            state.reset_user(time);
+        }
         state.expect_retries();
         Self::from_state(state)
     }

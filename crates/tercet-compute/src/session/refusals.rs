@@ -1,11 +1,11 @@
 //! Reports each request's refusal or outcome to the [`PipelineState`](tercet_pipeline::PipelineState).
 
-use tercet_commands::{CommandError, CommandSpec, Handler, ServerCommand};
+use tercet_commands::{CommandError, CommandSpec, Handler, Refusal, ServerCommand};
 use tercet_log::Slot;
 use tercet_pipeline::{Outcome, RefusedRequest, SlotScope, defers_refusal};
 use tercet_resp::ReplyWriter;
 
-use super::{Session, SessionState};
+use super::{ReplyMode, Session, SessionState};
 use crate::commands::Aggregation;
 use crate::replication::read_time;
 use crate::slots::Access;
@@ -91,9 +91,13 @@ impl SessionState {
             is_transaction: self.transaction.is_some() || spec.is_some_and(is_exec),
             is_last: is_last_reply,
         };
+        // Only the connection's end can tell the client of this write. Redis hides MOVED too.
+        let is_hidden = request.may_write
+            && self.reply_mode != ReplyMode::On
+            && !matches!(cause, Refusal::Moved { .. });
         let (pipeline, host) = self.borrow_pipeline();
         let reply = pipeline.choose_reply(&host, cause, request, read_time());
-        if reply.is_none() {
+        if reply.is_none() || is_hidden {
             self.client.request_close();
         }
         reply

@@ -14,6 +14,21 @@ use crate::replication::read_time;
 use crate::statistics::Total;
 use crate::worker::LongTimeSlice;
 
+/// Whether `input` has a CLIENT REPLY, which would suppress the refusals of the commands behind it.
+fn has_client_reply(mut input: &[u8]) -> bool {
+    let mut parser = RequestParser::default();
+    while let Ok(Some(request)) = parser.parse(input) {
+        if let [name, subcommand, ..] = request.arguments[..]
+            && name.eq_ignore_ascii_case(b"client")
+            && subcommand.eq_ignore_ascii_case(b"reply")
+        {
+            return true;
+        }
+        input = &input[request.length..];
+    }
+    false
+}
+
 impl Session {
     /// Call for each read of a client's socket. `is_drained` says that no input follows it.
     #[inline]
@@ -101,12 +116,11 @@ impl Session {
 
     fn try_refuse_input(&mut self, received: &[u8]) -> bool {
         let state = self.state.as_mut().expect("the session is idle");
-        let is_authenticated = state.is_authenticated;
-        let (pipeline, host) = state.borrow_pipeline();
-        let Some(error) = is_authenticated.then(|| pipeline.try_start_shedding(&host)).flatten()
-        else {
+        if !state.is_authenticated || has_client_reply(received) {
             return false;
-        };
+        }
+        let (pipeline, host) = state.borrow_pipeline();
+        let Some(error) = pipeline.try_start_shedding(&host) else { return false };
         self.worker.statistics.add(Total::ShedPipelines, 1);
         let length = self.refuse_keyed_commands(received, &error);
         self.advance(&received[length..]);

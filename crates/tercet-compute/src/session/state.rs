@@ -16,12 +16,11 @@ use super::memory_account::MemoryAccount;
 use super::replica_read::ReplicaSession;
 use super::reroute::Reroute;
 use crate::acl::{Denial, User};
-use crate::clients::Client;
-use crate::clients::Origin;
+use crate::clients::{Client, Login, Origin};
 use crate::commands::{Fence, QueuedTransaction, Watches};
 use crate::execution::Execution;
 use crate::metadata::Metadata;
-use crate::node::{MemoryState, Node};
+use crate::node::{LoginStatus, MemoryState, Node};
 use crate::pubsub::{ChannelKind, Publication};
 use crate::replication::{ClockReading, read_clocks};
 use crate::residency::Reservation;
@@ -40,6 +39,14 @@ pub(crate) enum ReplyMode {
     SkipCurrent,
 }
 
+/// Why a connection may act as its user.
+pub(crate) enum Credentials {
+    Absent,
+    Login(Login),
+    /// Another node has confirmed the login.
+    Forwarded,
+}
+
 /// The type parameter lets [`super::delegation`] require that the other fields are `Send`.
 pub(crate) struct SessionState<W = &'static Worker> {
     pub node: &'static Node,
@@ -49,6 +56,8 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub user: Arc<User>,
     pub is_authenticated: bool,
     pub protocol: Protocol,
+    /// From the profile that the sender of a tunnel has for the client.
+    pub(super) sender_expects_valkey_json: bool,
     pub reply_mode: ReplyMode,
     /// The setting of CLIENT NO-TOUCH.
     pub is_no_touch: bool,
@@ -114,7 +123,7 @@ impl SessionState {
     pub(super) fn new(worker: &'static Worker, client: Arc<Client>) -> Self {
         let metadata = worker.node.metadata.get_current();
         let pipeline = PipelineState::new(client.creation_time);
-        let mut state = Self {
+        Self {
             node: worker.node,
             worker,
             memory_account: Arc::new(MemoryAccount::new(
@@ -130,6 +139,7 @@ impl SessionState {
             metadata,
             is_authenticated: false,
             protocol: Protocol::Resp2,
+            sender_expects_valkey_json: false,
             reply_mode: ReplyMode::On,
             is_no_touch: false,
             transaction: None,
@@ -155,18 +165,21 @@ impl SessionState {
             reroute: Reroute::default(),
             redirected: None,
             redirect_loop: RedirectLoop::default(),
-        };
-        state.reset_user();
-        state
+        }
     }
 
-    pub fn reset_user(&mut self) {
+    /// `arrival` is that of the connection, or of its RESET.
+    pub fn reset_user(&mut self, arrival: ClockReading) {
         let user = self.metadata.users.get_default().clone();
-        let is_authenticated = user.is_enabled && user.accepts_any_password;
-        self.set_user(user, is_authenticated);
+        let credentials = match user.accepts_digest(None) {
+            true => Credentials::Login(Login { arrival, password_digest: None }),
+            false => Credentials::Absent,
+        };
+        self.set_user(user, credentials);
     }
 
-    pub fn set_user(&mut self, user: Arc<User>, is_authenticated: bool) {
+    pub fn set_user(&mut self, user: Arc<User>, credentials: Credentials) {
+        let is_authenticated = !matches!(credentials, Credentials::Absent);
         if let Some((tracker, _)) = &self.tracking {
             tracker.set_user(user.clone());
         }
@@ -179,12 +192,31 @@ impl SessionState {
         }
         details.user_name.clone_from(&user.name);
         details.has_authenticated |= is_authenticated;
+        details.unconfirmed_login = match credentials {
+            Credentials::Login(login) => Some(login),
+            Credentials::Absent | Credentials::Forwarded => None,
+        };
+        drop(details);
         (self.user, self.is_authenticated) = (user, is_authenticated);
+        self.verify_login();
+    }
+
+    /// A connection with a revoked login has no permissions until it is closed.
+    #[cold]
+    fn verify_login(&mut self) {
+        if self.node.verify_login(&self.client) == LoginStatus::Revoked {
+            self.user = Arc::new(User::new(&self.user.name));
+        }
     }
 
     pub fn set_protocol(&mut self, protocol: Protocol) {
         self.protocol = protocol;
         self.client.set_protocol(protocol);
+    }
+
+    #[inline]
+    pub(super) fn expects_valkey_json(&self) -> bool {
+        self.sender_expects_valkey_json || self.client.get_profile().expects_valkey_json
     }
 
     /// Adopts changed settings, functions and permissions.
@@ -195,6 +227,7 @@ impl SessionState {
             // A deleted user has no permissions until its connections are closed.
             let user = self.metadata.users.find_current_version(&self.user).cloned();
             self.user = user.unwrap_or_else(|| Arc::new(User::new(&self.user.name)));
+            self.verify_login();
         }
     }
 
@@ -204,7 +237,7 @@ impl SessionState {
         let mut execution = Execution::new(self.worker, Some(self.client.id), settings, now);
         execution.uses_committed_view = may_read_committed;
         execution.is_no_touch = self.is_no_touch;
-        execution.has_valkey_json_replies = self.client.get_profile().expects_valkey_json;
+        execution.has_valkey_json_replies = self.expects_valkey_json();
         execution.is_client_reset = self.client.is_reset.load(Relaxed);
         execution
     }

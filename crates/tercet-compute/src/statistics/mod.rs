@@ -17,9 +17,13 @@ pub(crate) use self::durations::{
 
 /// Scripts can return arbitrary error codes.
 const MAX_ERROR_CODE_COUNT: usize = 128;
-/// Counted even after scripts have used up [`MAX_ERROR_CODE_COUNT`], because they show outages.
-const MONITORED_ERROR_CODES: [&str; 8] =
-    ["BUSY", "CLUSTERDOWN", "DISKFULL", "ERR", "MOVED", "OOM", "TRYAGAIN", "UNKNOWNOUTCOME"];
+/// The server's own codes, which are counted even after scripts have used up [`MAX_ERROR_CODE_COUNT`].
+#[rustfmt::skip]
+const SERVER_ERROR_CODES: &[&str] = &[
+    "ASK", "BUSY", "BUSYGROUP", "BUSYKEY", "CLUSTERDOWN", "CROSSSLOT", "DISKFULL", "ERR", "EXECABORT",
+    "FENCED", "INVALIDOBJ", "MOVED", "NOAUTH", "NOGROUP", "NOPERM", "NOPROTO", "NOSCRIPT", "NOTBUSY",
+    "NOTSTANDBY", "OOM", "TRYAGAIN", "UNBLOCKED", "UNKNOWNOUTCOME", "WRONGPASS", "WRONGTYPE",
+];
 const MAX_ERROR_CODE_LENGTH: usize = 32;
 const TOTAL_SHARD_COUNT: usize = 32;
 
@@ -198,7 +202,7 @@ impl ThreadStatistics {
         let mut counts = self.error_counts.lock();
         if let Some(count) = counts.get_mut(code) {
             *count += reply_count as u64;
-        } else if counts.len() < MAX_ERROR_CODE_COUNT || MONITORED_ERROR_CODES.contains(&code) {
+        } else if counts.len() < MAX_ERROR_CODE_COUNT || SERVER_ERROR_CODES.contains(&code) {
             counts.insert(code.to_owned(), reply_count as u64);
         }
     }
@@ -261,6 +265,16 @@ impl Statistics {
             for (code, count) in &*thread.error_counts.lock() {
                 *sums.entry(code.clone()).or_default() += count;
             }
+        }
+        sums
+    }
+
+    /// [`Self::collect_errors`] for readers without a login. A script's own code can be a key's name.
+    pub fn collect_public_errors(&self) -> BTreeMap<&'static str, u64> {
+        let mut sums = BTreeMap::new();
+        for (code, count) in self.collect_errors() {
+            let known_code = SERVER_ERROR_CODES.iter().copied().find(|known| *known == code);
+            *sums.entry(known_code.unwrap_or("OTHER")).or_default() += count;
         }
         sums
     }

@@ -30,6 +30,7 @@ fn statistics_count_what_clients_did() {
         "[[15495, ['key-count', 2,...",
     );
 
+    client.assert_replies("EVAL \"return {err='session_3f9c is locked'}\" 0", "-session_3f9c...");
     let node = cluster.node(cluster.find_nodes(Role::Compute)[0]);
     let mut stream = TcpStream::connect(node.get_flag("--metrics-listen").unwrap()).unwrap();
     stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
@@ -39,9 +40,11 @@ fn statistics_count_what_clients_did() {
         "tercet_compute_keys 2\n",
         "tercet_compute_command_duration_seconds_count{command=\"set\"} 2\n",
         "tercet_compute_errors_total{code=\"WRONGTYPE\"} 1\n",
+        "tercet_compute_errors_total{code=\"OTHER\"} 1\n",
     ] {
         assert!(metrics.contains(expected), "{metrics} lacks {expected}");
     }
+    assert!(!metrics.contains("session_3f9c"), "{metrics}");
 }
 
 #[test]

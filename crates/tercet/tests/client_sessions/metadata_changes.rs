@@ -5,8 +5,8 @@ use std::net::TcpStream;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use tercet_bench::testbed::{TercetCluster, TercetConfig, Testbed};
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, Value, wait_until};
+use tercet_bench::testbed::{Fault, TercetCluster, TercetConfig, Testbed};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Proxy, Role, Value, wait_until};
 
 use crate::stale_map::{connect_to_isolated_owner, parse_fault, start_testbed};
 use crate::support::{Client, start_single_node};
@@ -235,6 +235,93 @@ fn login_that_a_deposed_node_could_not_confirm_is_restricted_and_then_closed() {
     tercet_testkit::expect_known_failure(
         (!is_accepted).then_some(()).ok_or("AUTH accepted the old password".into()),
     );
+}
+
+/// Logs in with a revoked password at a node that is cut off from the controllers, while the other
+/// compute nodes are paused. Returns that client, and one of another node.
+fn log_in_at_deposed_node(testbed: &mut TercetCluster, fault: &Fault) -> (Client, Client) {
+    let targets = fault.resolve_targets(testbed).unwrap();
+    let deposed_node = targets.nodes[0];
+    let mut other_nodes = testbed.cluster.find_nodes(Role::Compute);
+    other_nodes.retain(|&index| index != deposed_node);
+    let [mut administrator, mut client] = [other_nodes[0], deposed_node]
+        .map(|index| Client::connect(&testbed.cluster.node(index).address));
+    client.assert_replies("ACL SETUSER alice on >old allkeys allchannels +@all", "+OK");
+    testbed.inject_fault(fault.kind, &targets).unwrap();
+    let cluster = &testbed.cluster;
+    cluster.pause(deposed_node);
+    administrator.wait_for_reply("ACL SETUSER alice resetpass >new", "+OK");
+    other_nodes.iter().for_each(|&index| cluster.pause(index));
+    cluster.resume(deposed_node);
+    client.assert_replies("AUTH alice old", "+OK");
+    (client, administrator)
+}
+
+fn resume_compute_nodes(cluster: &Cluster) {
+    cluster.find_nodes(Role::Compute).into_iter().for_each(|index| cluster.resume(index));
+}
+
+#[test]
+fn revoked_login_changes_no_user_when_the_controllers_return() {
+    let fault = parse_fault("partition", "controller");
+    let mut testbed = start_testbed(std::slice::from_ref(&fault));
+    let targets = fault.resolve_targets(&testbed).unwrap();
+    let (mut client, mut administrator) = log_in_at_deposed_node(&mut testbed, &fault);
+    client.send("ACL SETUSER second on nopass allkeys +@all");
+    sleep(Duration::from_millis(200));
+    testbed.end_fault(fault.kind, &targets).unwrap();
+    while client.0.receive().is_ok() {}
+    resume_compute_nodes(&testbed.cluster);
+    administrator.wait_for_reply("ACL SETUSER alice on", "+OK");
+    administrator.assert_replies("ACL USERS", "['alice', 'default']");
+}
+
+/// Restarts `node` behind a proxy for its bus port.
+fn insert_bus_proxy(cluster: &mut Cluster, node: NodeIndex) -> Proxy {
+    let address = cluster.node(node).get_flag("--bus-listen").unwrap().to_owned();
+    let private_address = address.replace("127.0.0.1", "127.0.0.3");
+    cluster.node_mut(node).set_flag("--bus-listen", &private_address);
+    cluster.restart(node);
+    let proxy = Proxy::start(&address, f64::INFINITY);
+    proxy.set_target(&private_address);
+    proxy
+}
+
+#[test]
+fn revoked_login_is_not_forwarded() {
+    let fault = parse_fault("partition", "controller");
+    let mut testbed = start_testbed(std::slice::from_ref(&fault));
+    let targets = fault.resolve_targets(&testbed).unwrap();
+    let (cluster, deposed_node) = (&mut testbed.cluster, targets.nodes[0]);
+    let owner = cluster.find_owner("a");
+    let mut nodes = cluster.find_nodes(Role::Compute).into_iter();
+    let third_node = nodes.find(|node| ![deposed_node, owner].contains(node)).unwrap();
+    let proxy = insert_bus_proxy(cluster, owner);
+    let address = cluster.node(owner).address.clone();
+    wait_until("the owner listens", DEFAULT_TIMEOUT, || TcpStream::connect(&address).is_ok());
+    let mut administrator = Client::connect(&address);
+    administrator.wait_for_reply("SET a 0", "+OK");
+    administrator.wait_for_reply("ACL SETUSER alice on >old allkeys +@all", "+OK");
+    // This library's requests are forwarded, and the first one opens a tunnel.
+    let mut client =
+        Client::connect(&cluster.node(deposed_node).address).set_library("Lettuce", "6.5.0");
+    client.wait_for_reply("SET a 0", "+OK");
+    testbed.inject_fault(fault.kind, &targets).unwrap();
+
+    let cluster = &testbed.cluster;
+    cluster.pause(deposed_node);
+    cluster.kill(third_node);
+    administrator.wait_for_reply("ACL SETUSER alice resetpass >new", "+OK");
+    // A query for the users needs a new connection.
+    let _open_streams = proxy.set_target("127.0.0.3:1");
+    cluster.resume(deposed_node);
+    client.assert_replies("AUTH alice old", "+OK");
+    // A redirect suspends forwarding for a second.
+    for _ in 0..25 {
+        client.assert_replies("SET a 1", "-MOVED...");
+        sleep(Duration::from_millis(100));
+    }
+    administrator.assert_replies("GET a", "'0'");
 }
 
 #[test]

@@ -123,6 +123,35 @@ fn start_node() -> (Cluster, Client) {
 }
 
 #[test]
+fn overloaded_node_executes_the_writes_behind_client_reply() {
+    let (cluster, mut client) = start_node();
+    let mut writers = Vec::from_iter((0..100).map(|_| Client::connect_to_first(&cluster)));
+    let has_sent = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let (cluster, has_sent) = (&cluster, &has_sent);
+        scope.spawn(|| run_load(cluster, CLIENT_TIMEOUT, |_| has_sent.load(Relaxed)));
+        wait_until("the node sheds load", DEFAULT_TIMEOUT, || {
+            client.read_info_counter("shed_pipelines") >= 100
+        });
+        for writer in &mut writers {
+            writer.send("CLIENT REPLY OFF\nINCR count\nCLIENT REPLY ON");
+        }
+        writers.iter_mut().for_each(|writer| writer.assert_received("+OK"));
+        has_sent.store(true, Relaxed);
+    });
+    assert_eq!(cluster.connect().call_until_success(["GET", "count"]), "100".into());
+}
+
+#[test]
+fn suppressed_refusal_of_a_write_closes_the_connection() {
+    let (cluster, mut client) = start_node();
+    cluster.kill_nodes(&cluster.find_nodes(Role::Storage));
+    client.wait_for_reply("GET a", "CLUSTERDOWN");
+    client.send("CLIENT REPLY SKIP\nSET b 1\nPING");
+    client.assert_closed();
+}
+
+#[test]
 fn overloaded_node_refuses_whole_pipelines_and_serves_the_others_in_time() {
     let (cluster, mut client) = start_node();
     run_load(&cluster, CLIENT_TIMEOUT, |counts| {

@@ -124,6 +124,40 @@ fn owner_answers_what_a_follower_cannot() {
 }
 
 #[test]
+fn forwarded_read_has_the_reply_of_a_local_one() {
+    let Shard { mut owner, follower, cluster: _cluster } = Shard::start();
+    // A follower leaves keys over 1 MiB that it has not loaded to the owner, and each PFCOUNT.
+    let text = "x".repeat(2 << 20);
+    assert!(owner.0.call(["JSON.SET", "a", "$", &format!("[1, \"{text}\"]")]).is_ok());
+    owner.0.call(["XADD", "{a}x", "1-0", "field", &text]);
+    let mut follower = follower.set_library("GlidePy", "2.7.0");
+    follower.call("HELLO 3");
+    follower.assert_replies("PFCOUNT {a}h\nJSON.TYPE a $[0]", "0 | ['integer']");
+    follower.assert_replies("XREAD COUNT 1 STREAMS {a}x 1-0", "null");
+}
+
+#[test]
+fn follower_refuses_broadcast_tracking() {
+    let mut shard = Shard::start();
+    shard.follower.assert_replies("CLIENT TRACKING ON BCAST", "-ERR a read replica sends no...");
+}
+
+#[test]
+fn follower_returns_no_value_that_a_broadcast_has_invalidated() {
+    let mut shard = Shard::start();
+    let mut listener = Client::connect_to_owner(&shard.cluster, "a");
+    listener.call("HELLO 3");
+    listener.assert_replies("CLIENT TRACKING ON BCAST", "+OK");
+    for number in 0..200 {
+        shard.owner.send(&format!("SET a {number}"));
+        listener.assert_received(">['invalidate', ['a']]");
+        shard.follower.assert_replies("GET a", &format!("'{number}'"));
+        shard.owner.assert_received("+OK");
+    }
+    shard.assert_local_replies("GET a", "'199'");
+}
+
+#[test]
 fn read_behind_a_forwarded_write_sees_it() {
     let Shard { follower, cluster: _cluster, .. } = Shard::start();
     // This library's pipelines are forwarded instead of redirected.

@@ -61,6 +61,13 @@ fn covers_primary(spec: &CommandSpec) -> bool {
     )
 }
 
+/// XREAD is the only read that can block.
+fn may_block(spec: &CommandSpec, arguments: &[&[u8]]) -> bool {
+    spec.flags.contains(CommandFlags::BLOCKING)
+        && (arguments.iter().take_while(|argument| !argument.eq_ignore_ascii_case(b"streams")))
+            .any(|argument| argument.eq_ignore_ascii_case(b"block"))
+}
+
 impl SessionState {
     #[inline]
     fn get_replica(&mut self) -> &mut ReplicaSession {
@@ -238,7 +245,7 @@ impl Batch {
         }
         self.replica_arrival = Some(arrival);
         // A blocked command would occupy a tunnel.
-        (!spec.flags.contains(CommandFlags::BLOCKING)).then_some(Dispatch::ReplicaFallback(spec))
+        (!may_block(spec, arguments)).then_some(Dispatch::ReplicaFallback(spec))
     }
 
     /// Executes a command, or for EXEC the queued ones.
@@ -254,7 +261,7 @@ impl Batch {
         let mut execution = state.start_replica_execution(follower, index_time)?;
         let (offset, mut budget) = (replies.get_offset(), self.max_cost);
         let (mut reply, has_valkey_json_replies) =
-            (replies.get_writer(state.protocol), state.client.get_profile().expects_valkey_json);
+            (replies.get_writer(state.protocol), state.expects_valkey_json());
         let mut element_offsets = Vec::new();
         let result = match &state.transaction {
             None => {

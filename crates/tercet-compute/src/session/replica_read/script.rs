@@ -76,7 +76,7 @@ impl SessionState {
             && spec.get_slot(arguments).is_ok_and(|other| other.is_none_or(|other| other == slot));
         let follower = residency.find_follower(slot).filter(|_| is_supported);
         let result = follower.as_ref().ok_or(ReplicaObstacle::NeedsOwner).and_then(|follower| {
-            let has_valkey_json_replies = self.client.get_profile().expects_valkey_json;
+            let has_valkey_json_replies = self.expects_valkey_json();
             ReplicaExecution::resume(self.worker, &self.metadata.settings, follower, view)?
                 .execute_command((spec, arguments), reply, has_valkey_json_replies, &mut {
                     MAX_INLINE_COST
