@@ -16,6 +16,10 @@ zones:
 # has room (preferred). Pods of one role always prefer separate machines.
 roleSeparation: required
 
+# Set this only if no Kubernetes node with a compute pod can share a physical machine with another that
+# has a storage pod, as on bare metal. Reads then stay within their zone. See docs/deployment.md.
+hasSeparatePhysicalHosts: false
+
 # Use 0.0.0.0 if the kernel is booted without IPv6. This value accepts IPv4 too.
 listenAddress: "[::]"
 

@@ -87,11 +87,14 @@ def check_optional_parts() -> None:
         "backup.location=s3://bucket/prefix",
         "compute.autoscaler.enabled=true",
         "compute.tlsSecret=tls",
+        "hasSeparatePhysicalHosts=true",
         "podMonitor.enabled=true",
         "roleSeparation=preferred",
     ]
     run_program("helm", "lint", "--strict", CHART, *format_values(values))
     manifests = run_program("helm", "template", "second", CHART, *format_values(values))
+    assert "TERCET_HOST" in manifests
+    assert "TERCET_HOST" not in run_program("helm", "template", CHART, *format_values([]))
     # This also fails for a warning, such as a violation of the namespace's security standard.
     flags = ["--dry-run=server", "--validate=strict", "--warnings-as-errors", "--filename=-"]
     command = ["kubectl", "apply", *flags]
@@ -181,6 +184,18 @@ def run_scenario(directory: Path) -> None:
     workload.check_progress()
     assert kubelet.stops == [("tercet-storage-a-0", [])], kubelet.stops
     assert get_storage_states(credentials)["tercet-storage-b-1"] == "up"
+
+    print_step("Reverting a scale-out whose last pod is pending")
+    values.append("zones.b.storageCount=2")
+    run_program(*build_upgrade_command([*values, "zones.c.storageCount=4"]), "--no-hooks")
+    run_program("kubectl", "wait", "--for=create", "pod/tercet-storage-c-3")
+    condition = "--for=jsonpath={.spec.containers[0].image}=Blocked-By-Drain"
+    timeout = f"--timeout={TIMEOUT_SECONDS}s"
+    watch = subprocess.Popen(["kubectl", "wait", condition, timeout, "pod/tercet-storage-c-3"])
+    run_program(*build_upgrade_command(values))
+    assert watch.wait() == 0, "the pending pod could have started and got slots"
+    workload.check_progress()
+    assert get_storage_states(credentials)["tercet-storage-c-0"] == "up"
 
 
 def has_failed_storage_pod(kubelet: Kubelet) -> bool:

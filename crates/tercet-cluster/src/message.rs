@@ -124,6 +124,7 @@ pub enum ServerMessage {
     Welcome {
         term: u64,
         is_relayed: bool,
+        members: Vec<String>,
     },
     /// From a follower: the current members, which the client's configuration may lack.
     Members(Vec<String>),

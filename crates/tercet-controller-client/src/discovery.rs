@@ -5,16 +5,18 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tercet_cluster::Topology;
 use tercet_cluster::message::{ClientMessage, Hello, ServerMessage};
+use tercet_cluster::{ClusterId, Topology};
 use tercet_net::exit::exit_process;
 use tercet_net::{Connection, Network, Service};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::member_check::MemberCheck;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(300);
@@ -72,7 +74,13 @@ impl Discovery {
         let mut discovery = Self {
             configured_addresses: addresses.to_vec(),
             members: Vec::new(),
-            probe: Probe { network, topology, event_sender, has_leader: has_leader.subscribe() },
+            probe: Probe {
+                network,
+                topology,
+                event_sender,
+                has_leader: has_leader.subscribe(),
+                member_check: Arc::new(Mutex::new(MemberCheck::new(addresses))),
+            },
             tasks: BTreeMap::new(),
             events,
             has_leader,
@@ -128,6 +136,7 @@ struct Probe {
     topology: watch::Receiver<Arc<Topology>>,
     event_sender: mpsc::UnboundedSender<Event>,
     has_leader: watch::Receiver<bool>,
+    member_check: Arc<Mutex<MemberCheck>>,
 }
 
 impl Probe {
@@ -150,6 +159,12 @@ impl Probe {
                     sleep(WRONG_CLUSTER_RETRY_DELAY).await;
                 }
                 Err(error) => {
+                    // Aliases are refused until a second one has answered.
+                    if error.kind() == io::ErrorKind::InvalidData
+                        && (MAX_RETRY_DELAY / 2..MAX_RETRY_DELAY).contains(&delay)
+                    {
+                        tracing::warn!(address, %error, "not using the controller");
+                    }
                     tracing::debug!(address, %error, "cannot reach the controller");
                     sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
                     _ = timeout(STANDBY_RETRY_DELAY, self.has_leader.wait_for(|value| !value))
@@ -178,8 +193,21 @@ impl Probe {
                     continue;
                 }
             };
+            // A leader of the previous release names no members.
+            if let ServerMessage::Welcome { members, .. } | ServerMessage::Members(members) =
+                &message
+                && expected == ClusterId::default()
+                && !members.is_empty()
+                && !self.member_check.lock().unwrap().accept_members(address, members)
+            {
+                let message = format!(
+                    "it belongs to the controllers {members:?}, which no other address in \
+                     --controllers has confirmed"
+                );
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
             match message {
-                ServerMessage::Welcome { term, is_relayed } => {
+                ServerMessage::Welcome { term, is_relayed, .. } => {
                     return Ok((SessionRank { term, is_direct: !is_relayed }, connection));
                 }
                 ServerMessage::Heartbeat => {}

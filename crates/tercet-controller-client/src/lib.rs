@@ -6,6 +6,7 @@ mod certificates;
 mod clocks;
 mod digest_relay;
 mod discovery;
+mod member_check;
 mod session;
 
 use std::sync::Arc;

@@ -21,11 +21,6 @@ pub struct ControllerConfig {
     #[arg(long)]
     pub allow_volatile_data_dir: bool,
 
-    /// Join after a reboot although another controller is down. Pass it once, and only if this disk
-    /// was not restored from a copy: otherwise committed changes can be lost
-    #[arg(long)]
-    pub trust_disk: bool,
-
     /// Compute nodes that a new cluster waits for before it assigns slots
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     pub initial_compute_nodes: usize,

@@ -67,9 +67,6 @@ async fn run_controller(config: ControllerConfig) -> anyhow::Result<()> {
     };
     let describe_error = || format!("cannot open --data-dir {}", config.data_dir.display());
     let node = Arc::new(open_node().with_context(describe_error)?);
-    if config.trust_disk {
-        node.trust_disk();
-    }
     let (relays, leader) = (RelayFactory::new(network.clone()), watch::Sender::new(None));
     let controller = Arc::new(Controller { config, node, relays, session_runtime, leader });
     monitoring::spawn_server(&controller, network).await?;

@@ -48,8 +48,8 @@ impl RelayFactory {
         let mut leader = self.network.connect(&address, Service::Controller).await?;
         leader.send(&hello).await?;
         let answer = match leader.receive().await? {
-            ServerMessage::Welcome { term, .. } => {
-                ServerMessage::Welcome { term, is_relayed: true }
+            ServerMessage::Welcome { term, members, .. } => {
+                ServerMessage::Welcome { term, is_relayed: true, members }
             }
             answer @ ServerMessage::WrongCluster(_) => answer,
             _ => bail!("{address} is not the leader"),

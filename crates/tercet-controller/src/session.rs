@@ -74,7 +74,7 @@ pub async fn serve_client(
     let mut session =
         Session { connection, leader, history, sent_version, urgent_changes, compute_process };
     let result = tokio::select! {
-        result = session.run() => result,
+        result = session.run(controller.node.get_members()) => result,
         _ = leadership.changed() => Ok(()),
     };
     if let Some((node, incarnation)) = session.compute_process {
@@ -124,10 +124,10 @@ struct Session {
 }
 
 impl Session {
-    async fn run(&mut self) -> anyhow::Result<()> {
+    async fn run(&mut self, members: Vec<String>) -> anyhow::Result<()> {
         let leader = self.leader.clone();
         let mut operator_request_count = leader.operator_request_count.load(SeqCst);
-        let welcome = ServerMessage::Welcome { term: leader.term, is_relayed: false };
+        let welcome = ServerMessage::Welcome { term: leader.term, is_relayed: false, members };
         self.connection.send(&welcome).await?;
         let (cluster_id, topology_version) = loop {
             match self.connection.receive().await? {

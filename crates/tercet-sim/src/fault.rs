@@ -297,7 +297,7 @@ impl Simulation {
         self.controller.apply_commands(&mut self.context, Vec::from_iter(command));
     }
 
-    /// Gives the host's later processes `--trust-disk`.
+    /// Runs `tercet trust-disks` for each of the host's later processes.
     pub fn trust_disk(&mut self, host: HostId) {
         self.storage_hosts.entry(host).and_modify(|storage| storage.trusts_disk = true);
     }

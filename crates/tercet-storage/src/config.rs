@@ -60,14 +60,10 @@ pub struct StorageConfig {
     pub scrub_interval: Duration,
 
     /// Vote although this disk is known to have lost data. Acknowledged writes can be lost: use it
-    /// only when the disks of two zones are damaged
-    #[arg(long)]
-    pub accept_data_loss: bool,
-
-    /// Vote after a reboot although another zone is down. Pass it once, and only if this disk was
-    /// not restored from a copy: otherwise acknowledged writes can be lost
-    #[arg(long)]
-    pub trust_disk: bool,
+    /// only when the disks of two zones are damaged. The value is the `boot_name` that the node has
+    /// logged at its last start, so the flag applies to one start
+    #[arg(long, value_name = "BOOT_NAME")]
+    pub accept_data_loss: Option<String>,
 }
 
 impl StorageConfig {
@@ -89,8 +85,6 @@ impl StorageConfig {
                     .map_or(u64::MAX, |size| size.as_u64().saturating_add(defaults.reserved_bytes)),
                 ..defaults
             },
-            accepts_data_loss: self.accept_data_loss,
-            trusts_disk: self.trust_disk,
             ..NodeOptions::default()
         }
     }

@@ -376,6 +376,14 @@ impl Cluster {
         self.spawn_node(index);
     }
 
+    /// Gives the next start of a storage node `--accept-data-loss`. The flag stays, as in a unit file.
+    pub fn accept_data_loss(&mut self, index: NodeIndex) {
+        let log = self.read_log(index);
+        let (_, text) = log.rsplit_once("boot_name=").expect("the node has never registered");
+        let name = text.split_whitespace().next().unwrap_or_default().to_owned();
+        self.nodes[index].set_flag("--accept-data-loss", name);
+    }
+
     pub fn has_variable(&self, name: &str) -> bool {
         self.settings.environment.iter().any(|variable| variable.0 == name)
     }

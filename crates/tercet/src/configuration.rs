@@ -228,6 +228,17 @@ mod tests {
         }
     }
 
+    /// The name of a virtual machine would let reads trust clocks that one hypervisor stops.
+    #[test]
+    fn systemd_files_name_no_host() {
+        for name in ["tercet@.service", "tercet.toml"] {
+            let text = std::fs::read_to_string(format!("{ROOT_DIRECTORY}/deploy/systemd/{name}"));
+            let text = text.unwrap().to_lowercase();
+            let mut settings = text.lines().filter(|line| !line.starts_with('#'));
+            assert_eq!(settings.find(|line| line.contains("host")), None, "{name}");
+        }
+    }
+
     /// A node fits its peak into the limit only with the default of `--max-memory`.
     #[test]
     fn kubernetes_memory_limit_covers_the_peak_of_a_compute_node() {

@@ -44,22 +44,50 @@ cancel_drains() {
   done
 }
 
-drain_surplus_pods() {
-  local entry name old_count index address addresses=()
-  cancel_drains
+list_surplus_pods() {
+  local entry name old_count index
   for entry in $STORAGE_COUNTS; do
     name=$RELEASE-storage-${entry%=*}
-    old_count=$(list_objects statefulsets :spec.replicas --field-selector "metadata.name=$name")
-    for ((index = ${entry#*=}; index < ${old_count:-0}; index++)); do
-      address=$(find_address "$name-$index")
-      if [[ -z $address ]]; then continue; fi
-      run_kubectl label persistentvolumeclaim "data-$name-$index" "$DRAIN_LABEL=true" --overwrite
+    old_count=$(list_objects statefulsets :spec.replicas --field-selector "metadata.name=$name") || exit
+    for ((index = ${entry#*=}; index < ${old_count:-0}; index++)); do echo "$name-$index"; done
+  done
+}
+
+# Keeps the pod $1 from starting, since it would get slots. Fails if it runs, or does not exist yet.
+# No registry is asked for an invalid image name, and the restart job replaces a pod with another hash.
+block_pod() {
+  local start_time patch='{"metadata": {"annotations": {"tercet/spec-hash": "blocked"}},
+    "spec": {"containers": [{"name": "tercet", "image": "Blocked-By-Drain"}]}}'
+  start_time=$(list_objects pods ':status.containerStatuses[?(@.name=="tercet")].state.running.startedAt' \
+    --field-selector "metadata.name=$1") || exit
+  [[ $start_time == "<none>" ]] || return 1
+  run_kubectl patch pod "$1" --patch "$patch" || exit
+}
+
+# Repeats until a pass finds no new node, because a surplus pod can start during the others' drains.
+drain_surplus_pods() {
+  local pods pod address addresses drained_addresses="" is_complete=
+  cancel_drains
+  pods=$(list_surplus_pods)
+  until [[ $is_complete ]]; do
+    addresses="" is_complete=true
+    for pod in $pods; do
+      address=$(find_address "$pod")
+      if [[ -z $address ]]; then
+        block_pod "$pod" || is_complete=
+        continue
+      fi
+      # It could return with a new disk.
+      if [[ $drained_addresses == *" $address"* ]]; then block_pod "$pod" || true; else is_complete=; fi
+      run_kubectl label persistentvolumeclaim "data-$pod" "$DRAIN_LABEL=true" --overwrite
       # All drains start first, so that no slot moves to a node that is leaving too.
       tercet drain --no-wait "$address"
-      addresses+=("$address")
+      addresses+=" $address"
     done
+    for address in $addresses; do tercet drain "$address"; done
+    drained_addresses=$addresses
+    [[ $is_complete ]] || sleep 0.5
   done
-  for address in "${addresses[@]}"; do tercet drain "$address"; done
 }
 
 last_message=

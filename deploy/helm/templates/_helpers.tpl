@@ -112,7 +112,9 @@ containers:
       {{- include "tercet.environment" .root | nindent 6 }}
       - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
       - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+      {{- if $values.hasSeparatePhysicalHosts }}
       - {name: TERCET_HOST, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+      {{- end }}
     {{- if eq .role "controller" }}
     envFrom: [{configMapRef: {name: {{ $name }}-initial-counts}}]
     {{- end }}

@@ -12,7 +12,7 @@ kind: Role
 metadata: {name: {{ $name }}}
 rules:
   - {apiGroups: [apps], resources: [statefulsets, replicasets], verbs: [list]}
-  - {apiGroups: [""], resources: [pods], verbs: [list, delete]}
+  - {apiGroups: [""], resources: [pods], verbs: [get, list, patch, delete]}
   - {apiGroups: [""], resources: [pods/eviction], verbs: [create]}
   - {apiGroups: [""], resources: [persistentvolumeclaims], verbs: [get, list, patch]}
 ---

@@ -50,7 +50,7 @@ impl LogSummary {
 
 impl RaftNode {
     /// Lets admission proceed with a quorum.
-    pub fn trust_disk(&self) {
+    fn trust_disk(&self) {
         self.trusts_disk.store(true, Relaxed);
     }
 

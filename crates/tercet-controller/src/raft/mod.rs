@@ -96,7 +96,7 @@ pub struct RaftNode {
     store: LogStore,
     pub history: watch::Sender<TopologyHistory>,
     pub peer_versions: PeerVersions,
-    /// Set by `--trust-disk` or `tercet trust-disks`.
+    /// Set by `tercet trust-disks`.
     trusts_disk: AtomicBool,
     /// Admission has waited only for evidence that the disk is current.
     needs_trust: AtomicBool,

@@ -189,7 +189,6 @@ impl StorageHost {
         match RecoveredDisk::open(
             self.fs.clone(),
             NodeOptions {
-                trusts_disk: self.trusts_disk,
                 host: config.get_machine(context, self.host),
                 mark_store: Some(self.memory.clone()),
                 ..config.node_options.clone()
@@ -237,6 +236,9 @@ impl StorageHost {
             }
             (State::Registering { disk, .. }, Some(CommandOutput::Registered { node, .. })) => {
                 let (node, writer) = StorageNode::start(*disk, node, &topology, now);
+                if self.trusts_disk && node.accepts_trust() {
+                    node.trust_disk();
+                }
                 tracing::info!(time = ?context.now, host = self.host, node = %node.id(), status = ?node.get_status().replica, "started");
                 context.statistics.storage_starts += 1;
                 context.statistics.stale_starts +=

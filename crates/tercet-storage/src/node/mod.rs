@@ -64,8 +64,6 @@ pub struct NodeOptions {
     pub engine: EngineConfig,
     pub limits: ReplicaLimits,
     pub accepts_data_loss: bool,
-    /// The operator states that the disk was not rolled back.
-    pub trusts_disk: bool,
     pub mark_store: Option<Arc<dyn MarkStore>>,
     /// The slots that exist, in ascending order. A simulation uses a sample.
     pub slot_ranges: Vec<SlotRange>,
@@ -78,7 +76,6 @@ impl Default for NodeOptions {
             engine: EngineConfig::default(),
             limits: ReplicaLimits::default(),
             accepts_data_loss: false,
-            trusts_disk: false,
             mark_store: None,
             slot_ranges: vec![SlotRange::ALL],
             host: None,
@@ -250,7 +247,7 @@ impl<F: FileSystem> StorageNode<F> {
         !self.marks.is_trust_refused
     }
 
-    /// Has the effect of [`NodeOptions::trusts_disk`] from now on.
+    /// Call if the operator states that the disk was not rolled back.
     pub fn trust_disk(&self) {
         self.marks.confirm_disk();
         self.lock_replica().confirm_disk();

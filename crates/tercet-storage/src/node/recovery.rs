@@ -208,6 +208,18 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
         }
     }
 
+    /// Names the disk's latest boot. A restored disk cannot have an earlier name again, because
+    /// `recorded_mark` is from the controllers.
+    pub fn format_boot_name(&self, recorded_mark: Option<DiskMark>) -> String {
+        let mark = self.identity.boots.start_mark().max(recorded_mark.unwrap_or_default());
+        format!("{:08x}-{}", self.identity.disk_uuid as u32, mark.boot_count)
+    }
+
+    /// Call before [`Self::start_boot`].
+    pub fn accept_data_loss(&mut self) {
+        self.options.accepts_data_loss = true;
+    }
+
     /// Compares the disk with the controller's `recorded_mark`, and persists the verdict together
     /// with the new boot count.
     pub fn start_boot(
@@ -234,14 +246,13 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
         let disk = boots.start_mark();
         self.identity.cluster_id = Some(cluster_id);
         self.identity.save(&self.fs)?;
-        let is_trusted = self.options.trusts_disk && !self.marks.is_trust_refused;
-        if disk.boot_count == 1 || is_trusted || self.options.accepts_data_loss {
+        if disk.boot_count == 1 || self.options.accepts_data_loss {
             self.marks.confirm_disk();
         }
         if self.marks.is_trust_refused && !self.marks.is_disk_current() {
             tracing::warn!(
                 "after `tercet recover-replicas`, this disk can lack records although it is current; \
-                 its slots need all three replicas, whatever --trust-disk says"
+                 its slots need all three replicas, and `tercet trust-disks` has no effect"
             );
         } else if !self.marks.is_disk_current() {
             tracing::info!(

@@ -213,9 +213,20 @@ async fn register_disk(
     let (zone, address) = (&config.node.zone, config.node.advertised_address());
     let registration = disk.build_registration(zone, address, Incarnation(rand::random()));
     let (_, recorded_mark) = controller.register_storage(registration).await?;
+    match &config.accept_data_loss {
+        Some(name) if *name == disk.format_boot_name(recorded_mark) => {
+            tracing::warn!("accepting data loss in this start");
+            disk.accept_data_loss();
+        }
+        Some(name) => {
+            tracing::warn!("ignoring --accept-data-loss: {name:?} is not this disk's last boot");
+        }
+        None => {}
+    }
     disk.start_boot(controller.get_topology().cluster_id, recorded_mark)?;
     let registration = disk.build_registration(zone, address, Incarnation(rand::random()));
     let (id, _) = controller.register_storage(registration.clone()).await?;
+    tracing::info!(boot_name = %disk.format_boot_name(None), "registered the disk");
     Ok((id, registration))
 }
 

@@ -133,6 +133,6 @@ pub fn recover_from_third_replica(cluster: &mut Cluster) {
         contents[10] ^= 0xff;
         std::fs::write(path, contents).unwrap();
     }
-    cluster.node_mut(a).argv.push("--accept-data-loss".to_owned());
+    cluster.accept_data_loss(a);
     [c, b, a, compute_node].into_iter().for_each(|index| cluster.restart(index));
 }

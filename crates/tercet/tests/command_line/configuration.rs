@@ -29,8 +29,7 @@ fn applies_sources_in_order_of_precedence() {
 
 #[test]
 fn accepts_keys_of_other_subcommands_in_either_spelling() {
-    let file =
-        "controllers = ['a:1', 'b:2']\ncompute_nodes = 21\n[storage]\naccept-data-loss = false";
+    let file = "controllers = ['a:1', 'b:2']\ncompute_nodes = 21\n[storage]\nallow-volatile-data-dir = false";
     check_settings(file, &[], &[], &["needs 115 ports"]);
 }
 

@@ -3,7 +3,9 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_for_value, wait_until};
+use tercet_testkit::{
+    Cluster, DEFAULT_TIMEOUT, NodeIndex, Proxy, Role, wait_for_value, wait_until,
+};
 
 use crate::support::{find_controllers, wait_for_status, wait_until_healthy};
 
@@ -67,4 +69,24 @@ fn controller_with_disk_of_previous_cluster_does_not_join() {
     });
     assert_eq!(status.cluster_id, expected_id);
     assert!(cluster.node(controller).fetch_path("/ready").contains("has not yet compared its log"));
+}
+
+#[test]
+fn process_without_a_cluster_id_needs_two_addresses_that_lead_to_the_same_controllers() {
+    let mut cluster = Cluster::start();
+    let [leader, follower, _] = find_controllers(&cluster);
+    let aliases = [(); 3].map(|()| format!("127.0.0.1:{}", cluster.allocate_port()));
+    let is_answered = || {
+        let mut command = cluster.build_command(&["status", "--controller-timeout", "3s"]);
+        command.env("TERCET_CONTROLLERS", aliases.join(",")).output().unwrap().status.success()
+    };
+    // As after an outdated DNS answer, one address of another cluster leads here.
+    let first_proxy = Proxy::start(&aliases[0], f64::INFINITY);
+    for controller in [leader, follower] {
+        first_proxy.set_target(&cluster.node(controller).address);
+        assert!(!is_answered());
+    }
+    let second_proxy = Proxy::start(&aliases[1], f64::INFINITY);
+    second_proxy.set_target(&cluster.node(leader).address);
+    wait_until("two aliases are accepted", DEFAULT_TIMEOUT, is_answered);
 }

@@ -19,7 +19,7 @@ fn cut_power(cluster: &Cluster) {
 
 /// Returns the names in the command that `tercet status` prints, once they are those of `nodes`.
 #[track_caller]
-fn wait_for_disk_names(cluster: &Cluster, nodes: &[NodeIndex]) -> Vec<String> {
+pub fn wait_for_disk_names(cluster: &Cluster, nodes: &[NodeIndex]) -> Vec<String> {
     wait_for_value("the status names the disks", DEFAULT_TIMEOUT, || {
         let mut status = cluster.build_command(&["status", "--controller-timeout", "1s"]);
         let output = status.output().unwrap();

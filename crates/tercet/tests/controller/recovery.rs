@@ -156,9 +156,10 @@ fn rolled_back_disk_does_not_vote_after_running_on_another_machine() {
 fn trusted_disk_votes_while_second_controller_is_down() {
     let mut cluster = Cluster::start();
     let [_, damaged, lagging] = damage_follower(&cluster, |old_contents| old_contents);
-    cluster.node_mut(damaged).argv.push("--trust-disk".to_owned());
     cluster.restart(damaged);
     cluster.restart(lagging);
+    let names = crate::disk_trust::wait_for_disk_names(&cluster, &[damaged]);
+    cluster.run_command(&["trust-disks", &names[0]]);
     wait_for_status(&cluster, "a leader is elected", |_| true);
 }
 

@@ -75,7 +75,7 @@ fn wait_until_recovering(cluster: &Cluster) {
 fn keys_survive_a_topology_from_before_their_replicas_moved() {
     let (mut cluster, old_nodes, new_nodes) = lose_scale_out();
     for &node in new_nodes.iter().chain(&old_nodes) {
-        cluster.node_mut(node).argv.push("--accept-data-loss".to_owned());
+        cluster.accept_data_loss(node);
     }
     cluster.restart(new_nodes[2]);
     wait_until("the node refuses to delete its slots", DEFAULT_TIMEOUT, || {
@@ -115,7 +115,6 @@ fn recovered_replica_is_not_trusted_after_another_restart() {
     let (mut cluster, old_nodes, new_nodes) = recover_without_one_storage_node();
     // The absent node and this one may be the only two with the last write.
     cluster.kill(new_nodes[1]);
-    cluster.node_mut(old_nodes[0]).argv.push("--trust-disk".to_owned());
     let restarted_nodes = [old_nodes[0], new_nodes[2]];
     restarted_nodes.iter().for_each(|&node| cluster.restart(node));
     let status = wait_for_status(&cluster, "the restarted nodes wait for their peer", |status| {

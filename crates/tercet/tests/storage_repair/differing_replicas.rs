@@ -200,7 +200,7 @@ fn operator_chooses_one_of_three_differing_replicas() {
     nodes.iter().for_each(|&node| wait_for_metric(&cluster, node, "corrupt_slots", 1));
     cluster.node_mut(nodes[2]).set_flag("--scrub-interval", "6h");
     kill_until_recorded(&mut cluster, nodes[1]);
-    cluster.node_mut(nodes[2]).argv.push("--accept-data-loss".into());
+    cluster.accept_data_loss(nodes[2]);
     cluster.restart(nodes[2]);
     restart_compute_node(&mut cluster);
     assert_eq!(cluster.connect().call_until_success(["GET", "gold"]), "1000-coins".into());

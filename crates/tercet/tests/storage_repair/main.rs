@@ -321,7 +321,27 @@ fn two_damaged_zones_serve_only_after_operator_accepts_data_loss() {
         assert!(matches!(code, Some("CLUSTERDOWN" | "TRYAGAIN" | "MOVED")), "reply {reply:?}");
     }
 
-    cluster.node_mut(a).argv.push("--accept-data-loss".to_owned());
+    cluster.accept_data_loss(a);
     cluster.restart(a);
     assert_eq!(cluster.connect().call_until_success(["EXISTS", "{0}:0"]).as_integer(), Some(1));
+}
+
+#[test]
+fn leftover_flag_accepts_no_loss_of_a_restored_disk() {
+    let (mut cluster, [a, b, c]) = start_cluster(configure_cluster());
+    cluster.kill(a);
+    // This copy even precedes the start for which the flag is meant.
+    let directory = get_data_directory(&cluster, a);
+    let paths = std::fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
+    let files = Vec::from_iter(paths.map(|path| (std::fs::read(&path).unwrap(), path)));
+    cluster.accept_data_loss(a);
+    cluster.restart(a);
+    wait_until_ready(&cluster, a);
+
+    cluster.kill_nodes(&[a, b, c]);
+    std::fs::remove_dir_all(&directory).unwrap();
+    std::fs::create_dir(&directory).unwrap();
+    files.iter().for_each(|(contents, path)| std::fs::write(path, contents).unwrap());
+    cluster.restart(a);
+    wait_for_metric(&cluster, a, "stale_slots", 16_384);
 }
