@@ -77,10 +77,12 @@ pub enum ReadOperation {
     /// slot, in order: `Failed`, or an empty `Digests` item, further ones, and `SnapshotEnd` or
     /// `Failed`. `TooOld` means that later records are flushed.
     ReadDigests { positions: Vec<(Slot, LogPosition)>, selection: ReadSelection },
-    /// Replaces the slots' lists, unless they are from a later epoch. The answer has no item.
-    PublishHotKeys { lists: Vec<HotKeyList> },
-    /// Answered from memory, with `HotKeys` for each slot that has a list.
-    ListHotKeys { slots: Vec<Slot> },
+    /// Replaces the slots' lists, unless they are from a later epoch. The answer has no item. `size_classes`
+    /// has those of each list, or is empty.
+    PublishHotKeys { lists: Vec<HotKeyList>, size_classes: Vec<Vec<u8>> },
+    /// Answered from memory, with `HotKeys` for each slot that has a list. With `includes_sizes`,
+    /// `SizedHotKeys` may replace it.
+    ListHotKeys { slots: Vec<Slot>, includes_sizes: bool },
     /// Like `Scan`, with a hash range for each target. A slot may occur several times. If a range has
     /// several keys, all but the most recently written one may be omitted.
     ScanRanges { targets: Vec<(ReadTarget, HashRange)>, max_key_bytes: Option<u64> },
@@ -90,10 +92,10 @@ pub enum ReadOperation {
     /// `LogEnd` once it has caught up, and may get more. `Failed` ends a slot, and the last one the request.
     /// Records are gathered for `interval_ms`, which saves wake-ups. Needs `FOLLOW_LOG_VERSION`.
     FollowLog { starts: Vec<(Slot, Lsn)>, interval_ms: u8 },
-    /// Each slot's records from the given LSN on, also uncommitted ones, if the log reaches `min_lsn`. One
-    /// response has `Records` in the order of the slots, and omits those that memory cannot supply.
-    /// These requests are answered in order. Since cluster version 6.
-    ReadRecentLog { starts: Vec<(ReadTarget, Lsn)> },
+    /// Each slot's records from the given LSN up to `min_lsn`, which its owner has committed, and with
+    /// `includes_uncommitted` possibly later ones. One response has `Records` in the order of the slots,
+    /// and omits those that memory cannot supply. These requests are answered in order.
+    ReadRecentLog { starts: Vec<(ReadTarget, Lsn)>, includes_uncommitted: bool },
     /// Like a `Scan` of whole slots, for a new replica. It has `Blocks` in place of `Effects`, and
     /// `SnapshotChecksum` before `SnapshotEnd`. It may wait for its turn, and starts with an empty `Blocks`.
     /// Needs `SNAPSHOT_BLOCKS_VERSION`.
@@ -111,7 +113,9 @@ pub struct HotKeyList {
     pub memory_bytes: u64,
     /// The first 28 bits of each key's hash, in ascending order.
     pub hash_prefixes: Vec<u32>,
-    /// For each prefix, four times the binary logarithm of its key's size in memory.
+    /// For each prefix, four times the binary logarithm of its key's size in memory. Messages have it
+    /// beside the list, because an element of a `Vec` cannot gain a field.
+    #[serde(skip)]
     pub size_classes: Vec<u8>,
 }
 
@@ -234,6 +238,8 @@ pub enum ReadItem {
         checksum: u64,
         is_compared: bool,
     },
+    /// With the list's `size_classes`.
+    SizedHotKeys(HotKeyList, Vec<u8>),
 }
 
 /// Why a replica cannot answer a read. None of these means that the data is absent (I9).

@@ -41,10 +41,19 @@ impl<H: Host> Run<'_, H> {
         let Some(&ReadTarget { slot, .. }) = targets.first() else { return Ok(()) };
         let mut hot_key_lists = BTreeMap::new();
         if has_hot_keys {
-            let operation =
-                ReadOperation::ListHotKeys { slots: remaining.keys().copied().collect() };
+            let operation = ReadOperation::ListHotKeys {
+                slots: remaining.keys().copied().collect(),
+                includes_sizes: true,
+            };
             let mut stream = self.host.open_stream(self.build_request(slot, operation)).await?;
-            while let Some(ReadItem::HotKeys(list)) = stream.next_item(self.load.priority).await? {
+            loop {
+                let list = match stream.next_item(self.load.priority).await? {
+                    Some(ReadItem::HotKeys(list)) => list,
+                    Some(ReadItem::SizedHotKeys(list, size_classes)) => {
+                        HotKeyList { size_classes, ..list }
+                    }
+                    _ => break,
+                };
                 hot_key_lists.insert(list.slot, list);
             }
         }

@@ -80,8 +80,10 @@ impl<H: Host> Run<'_, H> {
 
     /// It is not retried, because the lists are soon published again.
     pub(super) async fn publish_lists(&mut self, lists: &[Arc<HotKeyList>]) {
+        let size_classes = lists.iter().map(|list| list.size_classes.clone()).collect();
         let (slot, lists) = (lists[0].slot, lists.iter().map(|list| (**list).clone()).collect());
-        let request = self.build_request(slot, ReadOperation::PublishHotKeys { lists });
+        let request =
+            self.build_request(slot, ReadOperation::PublishHotKeys { lists, size_classes });
         let (host, priority) = (self.host, self.load.priority);
         let publish = async { host.open_stream(request).await?.next_item(priority).await };
         if let Err::<_, io::Error>(error) = publish.await {

@@ -456,7 +456,10 @@ impl<W> IndexClient<W> {
             let slots = starts.iter().map(|(target, _)| target.slot).collect();
             let link = self.links.entry(Peer::Replica(storage_node)).or_default();
             link.requests.push_back((now, slots));
-            let (class, operation) = (ReadClass::Demand, ReadOperation::ReadRecentLog { starts });
+            let (class, operation) = (
+                ReadClass::Demand,
+                ReadOperation::ReadRecentLog { starts, includes_uncommitted: true },
+            );
             let request = ReadRequest { request_id, storage_node, class, operation };
             self.outputs.push_back(IndexOutput::Pull(request));
         }

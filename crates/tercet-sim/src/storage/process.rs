@@ -258,9 +258,11 @@ impl StorageProcess {
                 self.log_streams.open_stream(context, node, socket, starts);
             }
             Packet::ReadRequest(ref request)
-                if let ReadOperation::ReadRecentLog { starts } = &request.operation =>
+                if let ReadOperation::ReadRecentLog { starts, includes_uncommitted } =
+                    &request.operation =>
             {
-                let response = node.read_recent_log(request.request_id, starts);
+                let response =
+                    node.read_recent_log(request.request_id, starts, *includes_uncommitted);
                 context.send(socket, Packet::ReadResponse(response));
             }
             Packet::ReadRequest(request) => node.serve_read(&request, &mut |response| {

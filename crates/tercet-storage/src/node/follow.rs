@@ -38,7 +38,12 @@ impl<F: FileSystem> StorageNode<F> {
     }
 
     /// Answers `ReadRecentLog` without I/O.
-    pub fn read_recent_log(&self, request_id: u64, starts: &[(ReadTarget, Lsn)]) -> ReadResponse {
+    pub fn read_recent_log(
+        &self,
+        request_id: u64,
+        starts: &[(ReadTarget, Lsn)],
+        includes_uncommitted: bool,
+    ) -> ReadResponse {
         let mut replica = self.lock_replica();
         let admitted = starts.iter().filter(|(target, _)| replica.admit_read(target).is_ok());
         let admitted = Vec::from_iter(admitted);
@@ -47,14 +52,16 @@ impl<F: FileSystem> StorageNode<F> {
         for &(ReadTarget { slot, min_lsn, .. }, first_lsn) in admitted {
             let max_bytes = MAX_RECENT_BYTES.min(MAX_RECENT_RESPONSE_BYTES - records.len());
             // A large uncommitted record must not hold back those that a read waits for.
-            _ = [Lsn::MAX, min_lsn].into_iter().any(|last_lsn| {
-                self.engine.copy_recent_records(
-                    slot,
-                    (first_lsn, last_lsn),
-                    max_bytes,
-                    &mut records,
-                )
-            });
+            _ = includes_uncommitted.then_some(Lsn::MAX).into_iter().chain([min_lsn]).any(
+                |last_lsn| {
+                    self.engine.copy_recent_records(
+                        slot,
+                        (first_lsn, last_lsn),
+                        max_bytes,
+                        &mut records,
+                    )
+                },
+            );
         }
         ReadResponse::new(request_id, vec![ReadItem::Records(RecordBatch(records.into()))], true)
     }

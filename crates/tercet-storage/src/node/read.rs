@@ -143,8 +143,12 @@ impl<F: FileSystem> StorageNode<F> {
                 });
                 self.read_digests(storage_node, parts, &mut scanner, &mut writer);
             }
-            ReadOperation::PublishHotKeys { ref lists } => self.store_hot_keys(lists),
-            ReadOperation::ListHotKeys { ref slots } => self.send_hot_keys(slots, &mut writer),
+            ReadOperation::PublishHotKeys { ref lists, ref size_classes } => {
+                self.store_hot_keys(lists, size_classes)
+            }
+            ReadOperation::ListHotKeys { ref slots, includes_sizes } => {
+                self.send_hot_keys(slots, includes_sizes, &mut writer)
+            }
             ReadOperation::ReadLog { ref starts, committed_only } => {
                 self.read_logs(storage_node, starts, committed_only, &pacer, &mut writer);
             }

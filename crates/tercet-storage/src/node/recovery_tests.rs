@@ -4,6 +4,7 @@ use parking_lot::Mutex;
 use tercet_cluster::{ClusterId, Owner, Placement, Topology};
 use tercet_engine::fs::FileSystem;
 use tercet_log::durable::{LogWrite, Obligation, WitnessWrite};
+use tercet_log::message::{ReadItem, ReadTarget};
 use tercet_log::{Epoch, Incarnation, Record, RecordHeader, RecordKind};
 use tercet_simdisk::{SimulatedDisk, SimulatedFileSystem};
 
@@ -158,4 +159,27 @@ fn node_with_unwritable_wal_fails_before_it_registers() {
     boot_disk(&disk, &options);
     disk.fail_writes("wal-000000000000");
     assert!(RecoveredDisk::open(disk.mount(), options, 1).is_err());
+}
+
+/// The previous release applies every record that it gets.
+#[test]
+fn recent_log_has_uncommitted_records_only_on_request() {
+    let (disk, options) = (SimulatedDisk::new(0), build_options());
+    let (slot, epoch) = (0, Epoch(1));
+    let mut writes = vec![LogWrite::Fence { slot, epoch, incarnation: Incarnation(1) }];
+    for (lsn, kind) in [(1, RecordKind::EpochStart), (2, RecordKind::Effects)] {
+        let header = RecordHeader { slot, epoch, lsn, kind, timestamp_ms: 0 };
+        writes.push(LogWrite::Append(Record::new(header, &[])));
+    }
+    boot_disk(&disk, &options).writer.write(&writes).unwrap();
+    disk.kill_process();
+    let node = start_member(boot_disk(&disk, &options));
+    let starts = [(ReadTarget { slot, owner_epoch: Some(epoch), min_lsn: 1 }, 1)];
+    let record_counts = [false, true].map(|includes_uncommitted| {
+        match &node.read_recent_log(0, &starts, includes_uncommitted).items[..] {
+            [ReadItem::Records(batch)] => batch.peek_records().count(),
+            items => panic!("expected Records, got {items:?}"),
+        }
+    });
+    assert_eq!(record_counts, [1, 2]);
 }

@@ -70,6 +70,9 @@ pub(super) fn measure_item(item: &ReadItem) -> usize {
             | ReadItem::LargeKey { key: bytes, .. } => bytes.len(),
             ReadItem::Records(batch) => batch.0.len(),
             ReadItem::HotKeys(list) => size_of_val(&list.hash_prefixes[..]),
+            ReadItem::SizedHotKeys(list, sizes) => {
+                size_of_val(&list.hash_prefixes[..]) + sizes.len()
+            }
             _ => 0,
         }
 }

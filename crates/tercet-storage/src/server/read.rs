@@ -81,8 +81,11 @@ async fn receive_requests(
         if let ReadOperation::GrantResponses { count } = request.operation {
             credits.get_or_init(|| Semaphore::new(0)).add_permits(count.into());
             is_demanded.store(request.class == ReadClass::Demand, Relaxed);
-        } else if let ReadOperation::ReadRecentLog { starts } = &request.operation {
-            let response = server.node.read_recent_log(request.request_id, starts);
+        } else if let ReadOperation::ReadRecentLog { starts, includes_uncommitted } =
+            &request.operation
+        {
+            let response =
+                server.node.read_recent_log(request.request_id, starts, *includes_uncommitted);
             fetch_responses.send(response).await.map_err(io::Error::other)?;
         } else if request.operation.is_bounded_fetch() {
             let responses = fetch_responses.clone();

@@ -1,6 +1,8 @@
 //! `XADD IDMP` recognizes a repeated request wherever its stream has been meanwhile.
 
-use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, Role, Value, wait_until};
+use tercet_testkit::{
+    Cluster, ClusterClient, DEFAULT_TIMEOUT, Role, Value, find_tercet_binary, wait_until,
+};
 
 use crate::support::{Client, configure_single_node, drain_owner};
 
@@ -64,4 +66,31 @@ fn messages_survive_eviction() {
     for (key, expected) in keys.iter().zip(&ids) {
         assert_eq!(&send_messages(&mut client, key, 0), expected, "{key}");
     }
+}
+
+#[test]
+#[ignore = "needs the path of a release with cluster version 6 in PREVIOUS_BINARY"]
+fn message_ids_are_refused_until_the_upgrade_is_finalized() {
+    let previous = std::env::var_os("PREVIOUS_BINARY").unwrap();
+    let mut cluster = configure_single_node().binary(previous).start();
+    cluster.stop_supervisor();
+    let binary = find_tercet_binary();
+    for index in 0..cluster.nodes().len() {
+        cluster.node_mut(index).argv[0] = binary.display().to_string();
+        cluster.restart(index);
+    }
+    cluster.connect().call_until_success(["XADD", "s", "1-0", "f", "v"]);
+    let mut client = Client::connect_to_first(&cluster);
+    for command in ["XADD s IDMPAUTO p * f v", "XCFGSET s IDMP-MAXSIZE 5", "XIDMPRECORD s p m 1-0"]
+    {
+        let reply = client.call(command);
+        assert!(reply.as_error().is_some_and(|error| error.contains("version 7")), "{reply:?}");
+    }
+    let controllers = cluster.get_addresses(Role::Controller).join(",");
+    wait_until("the upgrade is finalized", DEFAULT_TIMEOUT, || {
+        let mut command = std::process::Command::new(&binary);
+        command.args(["finalize-upgrade", "--controllers", &controllers]);
+        command.output().unwrap().status.success()
+    });
+    client.wait_for_reply("XCFGSET s IDMP-MAXSIZE 5", "+OK");
 }

@@ -1,10 +1,6 @@
 //! JSON documents work wherever the other types do.
 
-use std::path::PathBuf;
-
-use tercet_testkit::{
-    Cluster, ClusterClient, DEFAULT_TIMEOUT, Proxy, Role, find_tercet_binary, wait_until,
-};
+use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, Proxy, Role, wait_until};
 
 use crate::support::{Client, configure_single_node, drain_owner, start_single_node};
 
@@ -170,49 +166,4 @@ fn documents_are_backed_up_exported_and_imported() {
     let output =
         String::from_utf8(cluster.build_command(&verify).output().unwrap().stdout).unwrap();
     assert!(output.contains("\"{player}:1\" has a different value"), "{output}");
-}
-
-#[test]
-#[ignore = "needs the path of a release with cluster version 5 in PREVIOUS_BINARY"]
-fn documents_are_refused_until_the_upgrade_is_finalized() {
-    let previous = PathBuf::from(std::env::var_os("PREVIOUS_BINARY").unwrap());
-    let mut cluster = configure_single_node().binary(previous).start();
-    cluster.stop_supervisor();
-    for index in 0..cluster.nodes().len() {
-        cluster.node_mut(index).argv[0] = find_tercet_binary().display().to_string();
-        cluster.restart(index);
-    }
-    cluster.connect().call_until_success(["SET", "k", "1"]);
-    let mut client = Client::connect_to_first(&cluster);
-    client.assert_replies("JSON.SET {k}document $ 1", "-ERR json.set needs cluster version 6...");
-    client.assert_replies(
-        "MULTI\nINCR k\nJSON.SET {k}document $ 1\nEXEC\nGET k",
-        "+OK | +QUEUED | +QUEUED | -ERR json.set needs cluster version 6... | '1'",
-    );
-    for command in
-        ["XADD s IDMPAUTO p * f v", "XCFGSET s IDMP-MAXSIZE 5", "XIDMPRECORD s p m 1-0", "INCREX k"]
-    {
-        let reply = client.call(command);
-        assert!(reply.as_error().is_some_and(|error| error.contains("version 6")), "{reply:?}");
-    }
-    for rule in
-        ["+@json", "+json.debug|memory", "+json.get|key", "-hotkeys", "(+client|capa)", "db=1"]
-    {
-        client.assert_replies(
-            &format!("ACL SETUSER user {rule}"),
-            "-ERR an ACL rule needs cluster version 6...",
-        );
-    }
-    client.assert_replies("ACL SETUSER user +@read db=0 +client|id", "+OK");
-    wait_until("the upgrade is finalized", DEFAULT_TIMEOUT, || {
-        let mut command = std::process::Command::new(find_tercet_binary());
-        let controllers = cluster.get_addresses(Role::Controller).join(",");
-        command
-            .args(["finalize-upgrade", "--controllers", &controllers])
-            .output()
-            .unwrap()
-            .status
-            .success()
-    });
-    client.wait_for_reply("JSON.SET {k}document $ 1", "+OK");
 }
