@@ -11,7 +11,7 @@ a write. That was wrong: it may answer `UNKNOWNOUTCOME`, which none of them retr
 `RetryWindow` in `tercet-pipeline` decides, from the profile's `failover_retry` and two times for each slot.
 
 - **A takeover** is a claim of a slot that another process has served and not released. It counts from the start of service, and again from the advertisement, because
-  clients scatter until then. A handoff clears it, so a planned move causes no error.
+  clients scatter until then. A handoff cleared it, which [was wrong](fixes/handoff-ends-retry-window.md).
 - **A storage outage** begins when the node refuses one of these libraries or closes its connections, and ends with the first admitted write or lease check. A stall that
   requests merely wait for causes no error: with two storage nodes paused for 0.6 s, ioredis and redis-py had none.
 - A connection that predates a takeover gets its own window from its first write. redis-py does not, since an idle one has nothing to repeat.

@@ -133,8 +133,9 @@ async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
 
     let node = Node::create(config, network, controller, ownership, slots, stored_history)?;
     node.spawn_index_client()?;
-    let restart = tercet_pipeline::ConnectionLoss::Restart(replication::read_time());
-    node.continuity.connection_loss.store(follows_crash.then_some(restart));
+    if follows_crash {
+        node.record_restart();
+    }
     tokio::spawn(drain_on_signal(signal(SignalKind::terminate())?, node));
     metrics::register_collector(node, &mut registry);
     let (isolation_sender, is_isolated) = watch::channel(false);

@@ -33,7 +33,7 @@ pub use self::profile::*;
 pub(crate) use self::refusal::RefusalContext;
 pub use self::refusal::{RefusedRequest, RequestHistory};
 pub use self::reload::*;
-pub use self::replay::ConnectionLoss;
+pub use self::replay::{ConnectionLoss, ReplayRule};
 pub use self::replica::*;
 pub use self::retry_window::{
     FailoverRetry, SCATTER_REPORT_TIMEOUT, SlotRecovery, make_retry_window_error,

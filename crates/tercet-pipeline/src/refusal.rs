@@ -26,6 +26,7 @@ pub(crate) struct RefusalContext {
     /// The request may have waited in this node during a takeover. Its retry could follow the client's
     /// later writes, or include one.
     pub has_unsafe_retry: bool,
+    pub may_write: bool,
     /// The request is a part of a transaction, which has one slot and one outcome.
     pub is_transaction: bool,
     /// The cause is a redirect that names a failed node.
@@ -59,6 +60,10 @@ impl ClientProfile {
             // If callers do share the connection, their later writes could overtake a retry.
             Overloaded if self.callers != Callers::One => {
                 make_unretried_error("the node is overloaded")
+            }
+            // Its retry would go to a random node, and only a retry window could keep the order.
+            NotResident if self.scatters_retries && context.may_write => {
+                make_unretried_error("a key of its slot is being loaded")
             }
             NoQuorum { slot }
                 if self.repeats_writes_after_cluster_down && !context.is_transaction =>
@@ -158,6 +163,7 @@ impl PipelineState {
             has_unsafe_retry: ((request.may_write && profile.leaves_silent_node)
                 || (cause.is_redirect() && profile.needs_held_redirects()))
                 && self.route.backlog.may_predate_loss(host.get_last_loss_time()),
+            may_write: request.may_write,
             is_transaction: request.is_transaction,
             is_target_down: host.is_target_down(cause),
             needs_ask: matches!(*cause, Refusal::Moved { slot, .. } if self.needs_ask_redirect(host, slot, now)),

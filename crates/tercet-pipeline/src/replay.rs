@@ -1,8 +1,8 @@
 //! Refuses the writes that a library sends again when it has reopened a connection.
 //!
 //! Such a library keeps a failed node's unanswered requests until that node returns, however long ago its
-//! slots have moved. No [retry window](crate::retry_window) lasts that long, but the requests are the
-//! first of their connection.
+//! slots have moved. No [retry window](crate::retry_window) lasts that long, and a redirect would take
+//! them past that of the owner.
 
 use std::time::Duration;
 
@@ -12,6 +12,19 @@ use tercet_log::Time;
 
 use crate::Host;
 use crate::order::MAX_SEGMENT_GAP;
+
+/// Covers the longest backoff of [`ReplayRule::AfterBackoff`], 2.56 s.
+const MAX_BACKOFF: Duration = Duration::from_secs(3);
+
+/// When a library sends the requests that it has kept for a failed node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReplayRule {
+    /// First on the reopened connection.
+    OnReconnection,
+    /// Among other requests, if the node has restarted by the end of one backoff. Their callers have had a
+    /// timeout long before.
+    AfterBackoff,
+}
 
 /// An event that has closed the node's connections while they had unanswered requests.
 #[derive(Clone, Copy, Debug)]
@@ -48,11 +61,17 @@ impl Replay {
     pub fn admit_request(
         &mut self,
         host: &impl Host,
+        rule: ReplayRule,
         spec: &CommandSpec,
         arrival: Time,
     ) -> CommandResult {
-        self.end.get_or_insert_with(|| match host.find_connection_loss() {
-            Some(loss) if arrival < loss.get_reconnection_deadline() => arrival + MAX_SEGMENT_GAP,
+        self.end.get_or_insert_with(|| match (rule, host.find_connection_loss()) {
+            (ReplayRule::OnReconnection, Some(loss))
+                if arrival < loss.get_reconnection_deadline() =>
+            {
+                arrival + MAX_SEGMENT_GAP
+            }
+            (ReplayRule::AfterBackoff, Some(ConnectionLoss::Restart(time))) => time + MAX_BACKOFF,
             _ => Time(0),
         });
         let is_script = matches!(spec.handler, Handler::Server(Eval | EvalSha | Fcall));

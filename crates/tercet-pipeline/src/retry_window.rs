@@ -60,7 +60,8 @@ impl FailoverRetry {
 pub struct SlotRecovery {
     /// When it was taken over from a failed owner, unless it has been handed over since.
     pub takeover_time: Option<Time>,
-    /// When it could commit again, after this node had refused requests or closed connections.
+    /// When it could commit again, after this node had refused requests or closed connections. A handoff
+    /// moves `takeover_time` here, which ends the suspicion of old maps but not the window.
     pub outage_end: Option<Time>,
     /// When a write was last known to have gone to a random node, unless the slot was handed over since
     /// its recovery.
@@ -133,6 +134,9 @@ pub(crate) struct RetryWindow {
     deadline: Time,
     /// No stall of the client extends the window beyond this.
     max_deadline: Time,
+    /// The `known_until` and `max_deadline` from before a further recovery extended the window. The slots
+    /// that it had covered keep that limit.
+    earlier_limit: (Time, Time),
     /// `None` until the window's first refusal.
     last_refusal_time: Option<Time>,
     pace: WritePace,
@@ -224,10 +228,15 @@ impl RetryWindow {
             if arrival >= self.deadline {
                 self.previously_known_until = self.known_until;
                 (self.last_refusal_time, self.pace) = (None, WritePace::Unknown);
+            } else if self.earlier_limit.0 <= self.previously_known_until {
+                self.earlier_limit = (self.known_until, self.max_deadline);
             }
             self.known_until = now.max(recovery_time);
             self.deadline = self.deadline.max(self.known_until + duration);
             self.max_deadline = self.deadline + MAX_CLIENT_DELAY;
+        }
+        if arrival >= self.earlier_limit.1 {
+            self.previously_known_until = self.previously_known_until.max(self.earlier_limit.0);
         }
         let is_refused = recovery_time > self.previously_known_until && self.extend_window(arrival);
         if !is_refused {
@@ -486,10 +495,10 @@ mod tests {
             [(if time == 6800 { second } else { first }, time), (first, time + 5)]
         });
         let last_refusal_ms = *collect_refused_times(retry, 0, writes).last().unwrap();
-        tercet_testkit::expect_known_failure(match last_refusal_ms - 100 {
-            ..=10_000 => Ok(()),
-            duration_ms => Err(format!("the first slot was refused for {duration_ms} ms")),
-        });
+        assert!(
+            last_refusal_ms - 100 <= 10_000,
+            "the first slot was refused at {last_refusal_ms} ms"
+        );
     }
 
     #[test]

@@ -121,8 +121,8 @@ impl PipelineState {
             {
                 self.retry_window.get_mut().record_read(takeover_time, self.arrival);
             }
-            if host.get_profile().replays_on_reconnection {
-                self.replay.admit_request(host, spec, self.arrival)?;
+            if let Some(rule) = host.get_profile().replay_rule {
+                self.replay.admit_request(host, rule, spec, self.arrival)?;
             }
         }
         if matches!(spec.handler, Handler::Server(ServerCommand::Watch)) {
@@ -152,10 +152,6 @@ impl PipelineState {
     ) -> CommandResult {
         if let Some(slot) = slot.filter(|&slot| !defers_refusal(host, spec, slot)) {
             self.refusals.check_slot(slot).map_err(|cause| match cause {
-                Refusal::NotResident if !spec.is_pure_read() => {
-                    self.record_unloaded_write(host, slot);
-                    cause
-                }
                 // A library that only looks like this one follows the redirect, but may fail on TRYAGAIN.
                 Refusal::EarlierRequest
                     if host.get_profile().repeats_other_slots_after_redirect() =>
@@ -324,12 +320,6 @@ impl PipelineState {
             Outcome::Completed => {}
             Outcome::Refused(cause) => {
                 self.refuse(host, scope, cause, now);
-                // The node that has forwarded a read refuses the writes behind it.
-                if let (Some(SlotScope::One(slot)), Refusal::NotResident) = (scope, cause)
-                    && (may_write || self.forwarded_behaviour.is_some())
-                {
-                    self.record_unloaded_write(host, slot);
-                }
                 if may_write {
                     self.refusals.record_refused_write(cause);
                 }
@@ -373,13 +363,6 @@ impl PipelineState {
     #[inline]
     pub fn record_write(&mut self, slot: Slot) {
         self.executed_writes.record_write(slot);
-    }
-
-    /// Call if a write is refused while a key loads. Scattered retries would lose their order.
-    fn record_unloaded_write(&self, host: &impl Host, slot: Slot) {
-        if self.get_owner_behaviour(host.get_profile()).scatters_retries {
-            host.record_outage(slot);
-        }
     }
 
     pub(crate) fn record_unknown_outcome(&mut self) {

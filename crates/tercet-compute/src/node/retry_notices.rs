@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tercet_cluster::{ComputeNode, Topology};
 use tercet_log::{NodeId, SLOT_COUNT, Slot, Time};
 use tercet_net::{Connection, Service};
-use tercet_pipeline::SCATTER_REPORT_TIMEOUT;
+use tercet_pipeline::{ConnectionLoss, SCATTER_REPORT_TIMEOUT};
 use tercet_wire::ClusterVersion;
 use tokio::time::timeout;
 
@@ -36,6 +36,13 @@ pub(crate) enum NoticeRequest {
 impl Node {
     fn get_retry_notices(&self) -> &RetryNotices {
         &self.ownership.recoveries.notices
+    }
+
+    /// Call at the start, if the previous process at this address has failed.
+    pub fn record_restart(&self) {
+        let (topology, now) = (self.controller.get_topology(), read_time());
+        self.continuity.connection_loss.store(Some(ConnectionLoss::Restart(now)));
+        self.ownership.recoveries.record_restart(self.ownership.node_id, &topology, now);
     }
 
     /// Call once no client awaits a reply.
@@ -140,10 +147,20 @@ impl Node {
         };
         let mut topologies = self.controller.watch_topology();
         let has_failed = |topology: &Arc<Topology>| has_failed(topology, id, peer);
+        // A node that forwards although it is recorded as down has had its window, and is not silent.
+        let wait_for_silence = async {
+            if peer.is_down {
+                let is_up = |topology: &Arc<Topology>| {
+                    topology.compute_nodes.get(&id).is_none_or(|entry| !entry.is_down)
+                };
+                _ = topologies.wait_for(is_up).await;
+            }
+            _ = topologies.wait_for(has_failed).await;
+        };
         tokio::select! {
             biased;
             end = wait_for_close => end,
-            _ = topologies.wait_for(has_failed) => PeerEnd::Silence,
+            () = wait_for_silence => PeerEnd::Silence,
         }
     }
 }

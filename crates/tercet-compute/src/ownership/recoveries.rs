@@ -10,8 +10,10 @@ use tercet_cluster::{Owner, Topology};
 use tercet_log::writer::Claim;
 use tercet_log::{Incarnation, NodeId, SLOT_COUNT, Slot, SlotRange, Time};
 use tercet_pipeline::{Handoff, SlotRecovery};
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
 
 use super::RetryNotices;
 use crate::replication::read_time;
@@ -19,6 +21,8 @@ use crate::replication::read_time;
 const NEVER: Time = Time(0);
 const ONGOING: Time = Time(u64::MAX);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Well below the 100 ms after which ioredis repeats a request.
+const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 struct RecoveryTimes {
@@ -91,6 +95,23 @@ impl Recoveries {
         _ = times.outage_end.fetch_update(|time| Some(time.max(now)));
     }
 
+    /// A planned move causes no error once the window of a takeover has ended.
+    fn record_handoff(&self, slot: Slot) {
+        let times = self.get_times(slot);
+        let takeover_time = times.takeover_time.load();
+        _ = times.outage_end.fetch_update(|time| Some(time.max(takeover_time)));
+        times.takeover_time.store(NEVER);
+    }
+
+    /// Call if the previous process of `node` has failed. This one has not seen the takeover of its slots,
+    /// and can get them back before their window has ended.
+    pub fn record_restart(&self, node: NodeId, topology: &Topology, now: Time) {
+        let ranges = topology.slots.ranges().iter().filter(|range| range.1.preferred_node == node);
+        ranges
+            .flat_map(|range| range.0.iter())
+            .for_each(|slot| self.record_past_outage(slot, false, now));
+    }
+
     #[inline]
     pub fn get_takeover_time(&self, slot: Slot) -> Option<Time> {
         Some(self.get_times(slot).takeover_time.load()).filter(|&time| time != NEVER)
@@ -131,12 +152,35 @@ impl Recoveries {
         slots.for_each(|slot| self.get_times(slot).follows_silence.store(is_silent));
     }
 
+    fn record_silent_exit(&self, ranges: &[SlotRange], now: Time) {
+        for slot in ranges.iter().flat_map(|range| range.iter()) {
+            self.record_past_outage(slot, false, now);
+        }
+    }
+
     #[inline]
     fn end_outage(&self, slot: Slot, now: Time) {
         let outage_end = &self.get_times(slot).outage_end;
         if outage_end.load() == ONGOING {
             outage_end.store(now);
         }
+    }
+}
+
+async fn probe_owner(address: String, recoveries: Arc<Recoveries>, ranges: Vec<SlotRange>) {
+    for attempt in 0_u64.. {
+        match timeout(PROBE_TIMEOUT, TcpStream::connect(&address)).await {
+            Ok(Err(error)) if error.kind() == ConnectionRefused => {
+                return match attempt {
+                    0 => recoveries.set_silence(&ranges, false),
+                    _ => recoveries.record_silent_exit(&ranges, read_time()),
+                };
+            }
+            // The kernel of a paused process resets this connection together with those of the clients.
+            Ok(Ok(mut stream)) => _ = stream.read_u8().await,
+            _ => {}
+        }
+        sleep(PROBE_INTERVAL).await;
     }
 }
 
@@ -147,11 +191,14 @@ pub(super) struct TakeoverRecorder {
     topology: Arc<Topology>,
     /// The slots that this node is taking over. Clients retry until they are advertised.
     claimed_slots: BTreeSet<Slot>,
+    /// The former slots of each process that is recorded as down, and the task that awaits its exit.
+    silent_owners: BTreeMap<(NodeId, Incarnation), (Vec<SlotRange>, JoinHandle<()>)>,
 }
 
 impl TakeoverRecorder {
     pub fn new(recoveries: Arc<Recoveries>, incarnation: Incarnation) -> Self {
-        Self { recoveries, incarnation, topology: Arc::default(), claimed_slots: BTreeSet::new() }
+        let (topology, claimed_slots, silent_owners) = Default::default();
+        Self { recoveries, incarnation, topology, claimed_slots, silent_owners }
     }
 
     fn is_own(&self, owner: Owner) -> bool {
@@ -165,45 +212,52 @@ impl TakeoverRecorder {
     }
 
     /// A failed owner is silent until its host refuses a connection. That host has then closed the
-    /// clients' connections too.
-    fn probe_failed_owners(&self, previous: &Topology) {
-        let mut ranges_by_address = BTreeMap::<_, Vec<_>>::new();
+    /// clients' connections too, so their retries come at that time, however late it is.
+    fn probe_failed_owners(&mut self, previous: &Topology, now: Time) {
+        let (topology, recoveries) = (&self.topology, &self.recoveries);
+        let find_process = |(id, incarnation)| {
+            topology.compute_nodes.get(&id).filter(|node| node.incarnation == incarnation)
+        };
+        self.silent_owners.retain(|&process, (ranges, probe)| {
+            let node = find_process(process);
+            if node.is_none()
+                && !probe.is_finished()
+                && topology.compute_nodes.contains_key(&process.0)
+            {
+                recoveries.record_silent_exit(ranges, now);
+            }
+            let is_down = node.is_some_and(|node| node.is_down);
+            if !is_down {
+                probe.abort();
+            }
+            is_down
+        });
+        let mut ranges_by_process = BTreeMap::<_, Vec<_>>::new();
         for &(range, ref placement) in previous.slots.ranges() {
             let Some(owner) = placement.advertised_owner else { continue };
-            if previous.is_owner_up(owner) && !self.topology.is_owner_up(owner) {
-                // Otherwise the node has restarted or was removed.
-                let node = self
-                    .topology
-                    .compute_nodes
-                    .get(&owner.node)
-                    .filter(|node| node.incarnation == owner.incarnation);
-                ranges_by_address
-                    .entry(node.map(|node| node.address.clone()))
-                    .or_default()
-                    .push(range);
+            if previous.is_owner_up(owner) && !topology.is_owner_up(owner) {
+                ranges_by_process.entry((owner.node, owner.incarnation)).or_default().push(range);
             }
         }
-        for (address, ranges) in ranges_by_address {
-            self.recoveries.set_silence(&ranges, address.is_some());
-            let (Some(address), recoveries) = (address, self.recoveries.clone()) else { continue };
-            tokio::spawn(async move {
-                let result = timeout(PROBE_TIMEOUT, TcpStream::connect(address)).await;
-                if matches!(result, Ok(Err(error)) if error.kind() == ConnectionRefused) {
-                    recoveries.set_silence(&ranges, false);
-                }
-            });
+        for (process, ranges) in ranges_by_process {
+            // Otherwise the node has restarted or was removed.
+            let address = find_process(process).map(|node| node.address.clone());
+            recoveries.set_silence(&ranges, address.is_some());
+            if let Some(address) = address {
+                let probe = tokio::spawn(probe_owner(address, recoveries.clone(), ranges.clone()));
+                self.silent_owners.insert(process, (ranges, probe));
+            }
         }
     }
 
     pub fn handle_topology(&mut self, topology: Arc<Topology>, now: Time) {
         let previous = std::mem::replace(&mut self.topology, topology.clone());
-        self.probe_failed_owners(&previous);
+        self.probe_failed_owners(&previous, now);
         for (range, old) in previous.slots.ranges() {
             let has_failed = old.advertised_owner.is_some_and(|owner| !topology.is_owner_up(owner));
             for (range, new) in topology.slots.iter_range(*range) {
                 if new.handoff.is_some() && !new.is_claimed() && !has_failed {
-                    // A planned move causes no error.
-                    self.set_takeover_time(range.iter(), NEVER);
+                    range.iter().for_each(|slot| self.recoveries.record_handoff(slot));
                 } else if has_failed && old.handoff.is_none() && !self.is_own(new.assigned_owner) {
                     self.set_takeover_time(range.iter(), now);
                 }

@@ -6,7 +6,7 @@ use super::{
     Callers, ClientProfile, DocumentedError, Fingerprint, MovePolicy, PipelineRetry,
     SelfRedirectRetry, ShardSubscriber, UnconfirmedError,
 };
-use crate::{FailoverRetry, Policy};
+use crate::{FailoverRetry, Policy, ReplayRule};
 
 /// StackExchange.Redis subscribes to this channel, and reloads the map on any message.
 pub const STACK_EXCHANGE_CHANNEL: &[u8] = b"__Booksleeve_MasterChanged";
@@ -21,6 +21,10 @@ const PROMPT_RETRY_DURATION: Duration = Duration::from_secs(1);
 /// checks the job's lock, so a retry is harmless. After an error, the job would stall and run again.
 pub fn marks_repeatable_script(key: &[u8]) -> bool {
     key.ends_with(b":stalled")
+}
+
+pub(super) fn is_ioredis_connection_name(name: &[u8]) -> bool {
+    name.starts_with(b"ioredis-cluster(")
 }
 
 /// What a connection has revealed about its library.
@@ -44,12 +48,14 @@ impl ClientIdentity {
                 Fingerprint::LowerCaseCommands => &REDIS_RB_4,
                 Fingerprint::LowerCaseInfo => &UNNAMED_IOREDIS,
                 Fingerprint::LowerCaseHello => &UNNAMED_GO_REDIS,
+                Fingerprint::LowerCaseHelloThenInfo => &UNNAMED_IOREDIS_6,
                 Fingerprint::UpperCasePing => &REDISSON,
                 Fingerprint::ClientIdThenServerInfo => &FRED,
             },
             ("go-redis", _) => &GO_REDIS,
             ("ioredis", "5") => &IOREDIS_5,
             ("ioredis", _) => &IOREDIS,
+            ("iovalkey", _) => &UNNAMED_IOREDIS,
             ("jedis", _) if self.accepts_maintenance_pushes => &JEDIS_WITH_PUSHES,
             ("jedis", _) => &JEDIS,
             ("Lettuce", "6") => &LETTUCE_6,
@@ -88,7 +94,7 @@ const CONFORMING: ClientProfile = ClientProfile {
     repeats_writes_after_cluster_down: false,
     retries_at_once: false,
     reconnects_between_calls: false,
-    replays_on_reconnection: false,
+    replay_rule: None,
     leaves_silent_node: false,
     overtakes_forwarded_writes: false,
     scatters_retries: false,
@@ -135,7 +141,8 @@ const FRED: ClientProfile = ClientProfile {
 
 const GLIDE: ClientProfile = ClientProfile {
     expects_valkey_json: true,
-    // It repeats no request that has timed out.
+    // It repeats no request that has timed out, except a batch that it could not write.
+    replay_rule: Some(ReplayRule::AfterBackoff),
     failover_retry: FailoverRetry {
         uses_random_nodes: true,
         ..FailoverRetry::from_duration(PROMPT_RETRY_DURATION)
@@ -163,9 +170,14 @@ const GO_REDIS: ClientProfile = ClientProfile {
     ..CONFORMING
 };
 
-/// go-redis sends no name before version 9.1, or with `DisableIdentity`.
-const UNNAMED_GO_REDIS: ClientProfile =
-    ClientProfile { repeats_pipeline_after_first_error: true, ..UNNAMED };
+/// go-redis sends no name before version 9.1, or with `DisableIdentity`. ioredis 6 without a name and
+/// without its ready check looks the same.
+const UNNAMED_GO_REDIS: ClientProfile = ClientProfile {
+    self_redirect_retry: SelfRedirectRetry::Unsupported,
+    callers: Callers::PresumablyOne,
+    unconfirmed_error: UNNAMED.unconfirmed_error,
+    ..GO_REDIS
+};
 
 const IOREDIS: ClientProfile = ClientProfile {
     // Its retries await a reload of the map, which takes 1 s for each silent node that it asks. It
@@ -198,8 +210,14 @@ const IOREDIS_5: ClientProfile = ClientProfile {
     ..IOREDIS
 };
 
-/// ioredis sends no name in early versions of 5, or with `disableClientInfo`. A tool can look the same.
-const UNNAMED_IOREDIS: ClientProfile = ClientProfile { callers: Callers::Several, ..UNNAMED };
+/// ioredis sends no name in early versions of 5, or with `disableClientInfo`, and neither does its fork
+/// iovalkey. Version 6 looks the same with RESP2.
+const UNNAMED_IOREDIS: ClientProfile =
+    ClientProfile { repeats_queued_commands_singly: true, ..IOREDIS_5 };
+
+/// A self-redirect is safe only for a known version.
+const UNNAMED_IOREDIS_6: ClientProfile =
+    ClientProfile { self_redirect_retry: SelfRedirectRetry::Unsupported, ..IOREDIS };
 
 const JEDIS: ClientProfile = ClientProfile {
     // Its first backoff ends within 1.1 s of a crash. A second one can take 10 s.
@@ -215,7 +233,7 @@ const JEDIS_WITH_PUSHES: ClientProfile =
     ClientProfile { move_policy: MovePolicy::KeepUntilDrain, ..JEDIS };
 
 const LETTUCE: ClientProfile = ClientProfile {
-    replays_on_reconnection: true,
+    replay_rule: Some(ReplayRule::OnReconnection),
     move_policy: MovePolicy::Keep,
     shard_subscriber: ShardSubscriber::AnyNode,
     ..CONFORMING

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 pub use self::fingerprint::Fingerprint;
 pub use self::libraries::{ClientIdentity, STACK_EXCHANGE_CHANNEL, marks_repeatable_script};
-use crate::{FailoverRetry, Policy};
+use crate::{FailoverRetry, Policy, ReplayRule};
 
 /// What the library sends again after a part of a pipeline was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,8 +118,8 @@ pub struct ClientProfile {
     /// If its connection closes, it repeats a command or pipeline of which it has read no reply, and
     /// fails any other.
     pub reconnects_between_calls: bool,
-    /// It keeps the unanswered requests of a closed connection, and sends them first when it has reopened it.
-    pub replays_on_reconnection: bool,
+    /// Set if it keeps the requests for a failed node, and sends them to that address once it answers.
+    pub replay_rule: Option<ReplayRule>,
     /// It learns of a takeover from other nodes while the former owner has its unanswered requests, and
     /// its callers can then write to the new owner.
     pub leaves_silent_node: bool,

@@ -239,13 +239,6 @@ impl Cluster {
         }
     }
 
-    /// Whether a planned move would keep a retry window from covering a retry.
-    fn is_known_issue(&self, fault: Fault) -> bool {
-        fault == Fault::Handoff
-            && self.has_scattered_retries
-            && self.now < self.topology_time + EXIT_DELAY
-    }
-
     pub fn record_intermediary(&self, node: NodeIndex, slot: Slot) {
         if self.guards_intermediaries {
             self.intermediary_slots[node].borrow_mut().record_slots([slot], self.now);
@@ -278,9 +271,6 @@ impl Cluster {
         }
         let first_slot = self.generator.random_range(0..self.slots.len());
         let owner = self.slots[first_slot].owner;
-        if self.is_known_issue(fault) {
-            return;
-        }
         let is_node_wide =
             self.generator.random_bool(0.5) || node_fault.is_some() || fault == Fault::Drain;
         self.add_trace(|| {
@@ -469,9 +459,14 @@ impl Cluster {
             Phase::Unowned { is_planned, end, successor } if now >= end => {
                 (slot.phase, slot.owner, slot.service_start) = (Phase::Healthy, successor, now);
                 let has_window = self.node_fault.is_some() || self.has_scattered_retries;
-                slot.takeover_time = (has_window && !is_planned).then_some(now);
-                slot.follows_silence =
-                    matches!(self.node_fault, Some((_, NodeFault::Paused { .. })));
+                let takeover_time = (has_window && !is_planned).then_some(now);
+                let previous_time = std::mem::replace(&mut slot.takeover_time, takeover_time);
+                if is_planned {
+                    slot.outage_end.set(slot.outage_end.get().max(previous_time));
+                } else {
+                    slot.follows_silence =
+                        matches!(self.node_fault, Some((_, NodeFault::Paused { .. })));
+                }
                 slot.handoff =
                     is_planned.then_some(Handoff { source: NodeId(owner as u32), time: now });
                 (self.topology_version, self.topology_time) = (self.topology_version + 1, now);

@@ -120,6 +120,10 @@ pub const IOREDIS_5_COMMANDS: Library = Library {
     tears_transactions: false,
     ..IOREDIS_COMMANDS
 };
+pub const UNNAMED_IOREDIS: Library =
+    Library { label: "(ioredis) 5.4", tears_transactions: true, ..IOREDIS_5_COMMANDS };
+pub const UNNAMED_IOREDIS_6: Library = Library { label: "(ioredis) 6.2", ..UNNAMED_IOREDIS };
+pub const UNNAMED_GO_REDIS: Library = Library { label: "(go-redis) 9.0", ..GO_REDIS };
 pub const GLIDE: Library =
     Library { label: "GlidePy 2.7", notification: Notification::None, ..IOREDIS_COMMANDS };
 pub const JEDIS: Library =
@@ -196,12 +200,17 @@ impl Library {
 
     pub fn find_profile(&self) -> &'static ClientProfile {
         let (name, version) = self.label.split_once(' ').unwrap();
+        let hello = Fingerprint::Unknown.add_command(None, find_spec("hello"), &[b"hello", b"3"]);
         let identity = ClientIdentity {
             library_name: name.into(),
             library_version: version.into(),
             accepts_maintenance_pushes: self.label == NODE_REDIS.label,
             fingerprint: match name {
                 "(redis-rb)" => Fingerprint::LowerCaseCommands,
+                "(go-redis)" => hello,
+                "(ioredis)" if version.starts_with('6') => {
+                    hello.add_command(Some(find_spec("hello")), find_spec("info"), &[b"info"])
+                }
                 "(ioredis)" => {
                     Fingerprint::Unknown.add_command(None, find_spec("info"), &[b"info"])
                 }

@@ -72,15 +72,11 @@ fn list_scenarios(library: Library) -> Vec<Scenario> {
     if ![REDIS_RB_4.label, UNKNOWN.label].contains(&library.label) {
         fault_lists.push(CRASHES);
     }
-    match library.rule {
-        // A handoff ends the retry window. GLIDE does not scatter its retries for an evicted key.
-        RetryRule::EachOnRandomNode if library.label == GLIDE.label => {
-            fault_lists.push(&[Takeover, StorageOutage, LongScript])
-        }
-        RetryRule::EachOnRandomNode => fault_lists
-            .extend([&[Takeover, StorageOutage, LongScript, Eviction][..], &[Handoff, Eviction]]),
-        _ => fault_lists.push(&SLOT_FAULTS),
-    }
+    // GLIDE does not scatter its retries for an evicted key.
+    fault_lists.push(match library.label == GLIDE.label {
+        true => &[Handoff, Takeover, StorageOutage, LongScript],
+        false => &SLOT_FAULTS,
+    });
     let mut scenarios =
         Vec::from_iter(fault_lists.iter().map(|faults| Scenario::new(library, faults)));
     if library.has_transactions {
@@ -146,6 +142,9 @@ test_libraries! {
     rueidis: RUEIDIS,
     stack_exchange: STACK_EXCHANGE,
     unknown: UNKNOWN,
+    unnamed_go_redis: UNNAMED_GO_REDIS,
+    unnamed_ioredis: UNNAMED_IOREDIS,
+    unnamed_ioredis_6: UNNAMED_IOREDIS_6,
     valkey_py: VALKEY_PY,
 }
 
@@ -180,7 +179,7 @@ fn first_writes_of_an_idle_client_keep_their_order_long_after_a_crash() {
 
 #[test]
 fn consecutive_drains_reorder_no_pipeline_of_ioredis() {
-    for library in [IOREDIS_COMMANDS, IOREDIS_5_COMMANDS] {
+    for library in [IOREDIS_COMMANDS, IOREDIS_5_COMMANDS, UNNAMED_IOREDIS] {
         let scenario = make_consecutive_drain_scenario(library);
         Scenario { allows_errors: false, ..scenario }.assert_no_violation();
         expect_reordered_request(Scenario {
@@ -227,7 +226,7 @@ fn removing_a_safeguard_causes_a_violation() {
         (Intermediaries, Scenario::new(REDIS_RS, CRASHES)),
         (Barrier, Scenario::new(FRED, &[Stop])),
         (NullForWatch, make_single_fault_scenario(IOREDIS, Watches, &[Handoff])),
-        (TakeoverInTunnel, Scenario::new(IOREDIS_COMMANDS, CRASHES)),
+        (TakeoverInTunnel, Scenario::new(IOREDIS_COMMANDS, PAUSES)),
     ] {
         Scenario { removed_safeguard: Some(safeguard), ..scenario }.expect_violation();
     }
@@ -276,7 +275,7 @@ fn removing_a_behaviour_from_a_profile_causes_a_violation() {
         (make_unawaited_scenario(IOREDIS_COMMANDS, &[Pause]), |profile| {
             profile.failover_retry.duration_after_silence = Duration::from_millis(1)
         }),
-        (Scenario::new(LETTUCE, &[Crash]), |profile| profile.replays_on_reconnection = false),
+        (Scenario::new(LETTUCE, &[Crash]), |profile| profile.replay_rule = None),
         (make_planned_scenario(NODE_REDIS), |profile| profile.forwarding = None),
         (make_planned_scenario(REDIS_RS), |profile| profile.forwarding = None),
     ];

@@ -197,8 +197,8 @@ fn forwarding_does_not_bypass_a_retry_window() {
 
 /// After TRYAGAIN, ioredis would scatter the writes.
 #[test]
-fn forwarded_request_awaits_a_load_or_opens_a_retry_window() {
-    let cases = [(false, "OK OK OK OK OK"), (true, "TRYAGAIN TRYAGAIN OK UNKNOWNOUTCOME OK")];
+fn forwarded_write_awaits_a_load_or_gets_an_error_that_is_not_retried() {
+    let cases = [(false, "OK OK OK OK OK"), (true, "TRYAGAIN UNKNOWNOUTCOME OK OK OK")];
     for (has_recent_takeover, expected) in cases {
         let mut run = Run::new(IOREDIS_COMMANDS);
         run.cluster.has_recent_takeover = has_recent_takeover;
@@ -280,14 +280,6 @@ fn refusal_on_a_shared_connection_lasts_until_a_gap_follows_a_partial_request() 
     run.send(&[(Write, 0)]).inputs.push(Input::Fragment);
     run.advance(100).keep_sending(&[(Read, 2)], 1).send(&[(Write, 0)]).advance(300);
     run.assert_codes("BUSY OK OK OK OK BUSY OK BUSY");
-}
-
-/// The forwarding node refuses the later write itself, and ioredis scatters its retry too.
-#[test]
-fn refusal_of_a_forwarded_read_opens_a_retry_window_on_the_owner() {
-    let mut run = Run::new(IOREDIS_COMMANDS);
-    run.start_fault(Eviction, 1, 400).send(&[(LargeRead, 1), (Read, 3)]).advance(500);
-    assert!(run.cluster.slots[1].outage_end.get().is_some(), "{}", run.take_codes());
 }
 
 /// The owner's window for a slot whose forwarding node was silent also covers retries through a third node.

@@ -154,13 +154,88 @@ fn first_start_and_planned_moves_refuse_no_write() {
     select_clients(&cluster, clients)[0].assert_replies("INCR a", "2");
 }
 
+fn connect_ioredis_to_owner(cluster: &Cluster) -> Client {
+    Client::connect_to_owner(cluster, "a").set_library("ioredis", "5.11.1")
+}
+
+/// The first write of a new connection is refused for at least 3 s after a recovery, which follows `start`.
+fn assert_open_window(mut client: Client, start: Instant) {
+    let reply = client.call("INCR a");
+    let is_refused = reply.as_error().is_some_and(|error| error.contains("just recovered"));
+    assert!(is_refused || start.elapsed().as_secs() >= 3, "INCR returned {reply:?}");
+}
+
 #[test]
-fn planned_move_after_a_takeover_refuses_no_write() {
+fn planned_move_after_a_takeover_refuses_writes_only_until_the_window_ends() {
     let cluster = Cluster::builder().compute_nodes(4).start();
-    let clients = connect_to_others(&cluster, "ioredis");
+    let (clients, start) = (connect_to_others(&cluster, "ioredis"), Instant::now());
     kill_owner(&cluster);
     drain_owner(&cluster, "a");
-    select_clients(&cluster, clients)[0].assert_replies("INCR a", "1");
+    let [mut old_client, _] = select_clients(&cluster, clients);
+    assert_open_window(connect_ioredis_to_owner(&cluster), start);
+    wait_until("the window ends", DEFAULT_TIMEOUT, || {
+        connect_ioredis_to_owner(&cluster).call("SET a 0").is_ok()
+    });
+    old_client.assert_replies("INCR a\nINCR a", "1 | 2");
+}
+
+#[test]
+fn window_continues_on_a_restarted_node() {
+    let mut cluster = Cluster::start();
+    let owner = cluster.find_owner("a");
+    kill_owner(&cluster);
+    let start = Instant::now();
+    cluster.restart(owner);
+    wait_until("the slot returns", DEFAULT_TIMEOUT, || cluster.find_owner("a") == owner);
+    assert_open_window(connect_ioredis_to_owner(&cluster), start);
+    // A redirect would take a batch that has timed out to a node without a window.
+    let reply =
+        Client::connect_to_owner(&cluster, "a").set_library("GlidePy", "2.7.0").call("INCR b");
+    let is_refused = reply.as_error().is_some_and(|error| error.contains("has recovered"));
+    assert!(is_refused || start.elapsed().as_secs() >= 3, "INCR returned {reply:?}");
+}
+
+/// The exit resets the connections of ioredis, which then scatters their requests.
+#[test]
+fn exit_of_a_silent_former_owner_opens_a_window() {
+    let cluster = Cluster::start();
+    let (owner, clients) =
+        (cluster.find_owner("a"), connect_version_to_others(&cluster, "ioredis", "5.11.1"));
+    cluster.pause(owner);
+    let mut observer = Client::connect(&cluster.node(clients[0].0).address);
+    wait_until("the takeover", DEFAULT_TIMEOUT, || {
+        let reply = observer.call("GET a");
+        reply.as_error().is_none_or(|error| !error.contains(&cluster.node(owner).address))
+    });
+    let [mut client, _] = select_clients(&cluster, clients);
+    client.wait_for_reply("SET a 0", "OK");
+    cluster.kill(owner);
+    client.wait_for_reply("INCRBY a 0", "has just recovered from a failure");
+}
+
+#[test]
+fn ioredis_without_a_name_has_a_window() {
+    let cluster = Cluster::start();
+    let handshakes = [
+        "info",
+        "hello 3\ninfo",
+        "client setname shop\ninfo",
+        "client setname ioredis-cluster(refresher)",
+    ];
+    let clients = handshakes.map(|handshake| {
+        let mut clients = Vec::new();
+        for index in cluster.find_nodes(Role::Compute) {
+            let mut client = Client::connect(&cluster.node(index).address);
+            handshake.lines().for_each(|command| assert_eq!(client.call(command).as_error(), None));
+            clients.extend((index != cluster.find_owner("a")).then_some((index, client)));
+        }
+        clients
+    });
+    kill_owner(&cluster);
+    for clients in clients {
+        select_clients(&cluster, clients)[0]
+            .assert_replies("INCR a\nINCR a", &format!("{REFUSED} | {REFUSED}"));
+    }
 }
 
 /// Sends `pipeline`, which starts with `INCR a`, to the owner of `node_key` as an outage ends.

@@ -4,7 +4,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use tercet_bench::testbed::{FaultKind, FaultTargets, TercetCluster, TercetConfig, Testbed};
-use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, expect_known_failure, wait_until};
+use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, wait_until};
 
 /// Four times the retry window of Jedis.
 const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(4);
@@ -50,16 +50,15 @@ fn writes_that_a_down_node_forwards_do_not_renew_the_retry_window() {
     });
 
     let start_time = Instant::now();
-    let mut outcome = Ok(());
-    while outcome.is_ok() && start_time.elapsed() < 5 * MAX_REFUSAL_DURATION {
+    while start_time.elapsed() < 5 * MAX_REFUSAL_DURATION {
         // A node that has lost its slots closes connections at first.
         _ = send_pipeline(&forwarder.address);
         let (elapsed, reply) = (start_time.elapsed(), direct_client.call(["INCR", "a"]));
         let is_refused = reply.as_error().is_some_and(|error| error.contains("just recovered"));
-        if is_refused && elapsed > MAX_REFUSAL_DURATION {
-            outcome = Err(format!("the owner still refuses writes after {elapsed:?}"));
-        }
+        assert!(
+            !is_refused || elapsed <= MAX_REFUSAL_DURATION,
+            "the owner still refuses writes after {elapsed:?}"
+        );
         std::thread::sleep(Duration::from_millis(20));
     }
-    expect_known_failure(outcome);
 }

@@ -15,7 +15,7 @@ pub fn find_limits(
 ) -> Option<KnownLimits<usize>> {
     let is_any = |prefixes: &[&str]| prefixes.iter().any(|prefix| case.library.starts_with(prefix));
     // A pause ends with redirects, and with a planned move back to the node.
-    let is_move = matches!(event, PlannedMove | Pause);
+    let is_move = matches!(event, PlannedMove | Pause | CrashAndRestart);
     let is_known = match (violation, case.workload) {
         // The client's map changes while an earlier write is still on its way through the former owner.
         (Reordered, ConcurrentCommands) => is_move || (event == Crash && is_any(&["node-redis"])),

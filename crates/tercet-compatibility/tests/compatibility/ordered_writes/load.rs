@@ -45,6 +45,8 @@ pub struct CaseResult {
 pub enum EventKind {
     Start,
     Crash,
+    /// The slots return before the clients have recovered.
+    CrashAndRestart,
     Pause,
     StorageOutage,
     Eviction,

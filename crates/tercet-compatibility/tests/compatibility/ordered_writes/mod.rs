@@ -105,6 +105,21 @@ fn writes_keep_their_order_through_crashes() {
     });
 }
 
+/// A supervisor restarts a node at once, or after 1 s as in `deploy/systemd`.
+#[test]
+fn writes_keep_their_order_through_crashes_with_prompt_restarts() {
+    repeat_fault(|cluster, load, owner| {
+        for delay in [Duration::ZERO, Duration::from_secs(1)] {
+            kill_during_commit(cluster, owner);
+            load.record_event(EventKind::CrashAndRestart);
+            std::thread::sleep(delay);
+            cluster.restart(owner);
+            load.wait_for_progress();
+            wait_until_stable(cluster);
+        }
+    });
+}
+
 #[test]
 fn writes_keep_their_order_through_planned_moves() {
     repeat_fault(|cluster, load, owner| {
