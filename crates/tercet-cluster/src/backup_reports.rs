@@ -8,7 +8,7 @@ use crate::Topology;
 use crate::status::BackupStatus;
 
 /// A working backup command reports at least every 10 s.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(90);
+pub(crate) const REPORT_TIMEOUT: Duration = Duration::from_secs(90);
 
 #[derive(Default)]
 pub struct BackupReports {

@@ -16,6 +16,7 @@ pub mod planner;
 pub mod promotion;
 mod read_replicas;
 mod reader_position;
+mod reader_progress;
 mod replica_recovery;
 mod report;
 mod round_trips;
@@ -35,6 +36,7 @@ pub use read_replicas::{
     MAX_REPLICA_READ_LATENCY, READ_REPLICAS_VERSION, ReadReplica, ReadReplicaListing,
 };
 pub use reader_position::{FOLLOW_LOG_VERSION, READER_POSITION_VERSION, ReaderPosition};
+pub use reader_progress::ReaderProgress;
 pub use replica_recovery::*;
 pub use report::*;
 pub use round_trips::*;

@@ -21,7 +21,7 @@ const KEY_INFIX: &str = "reader/";
 pub struct ReaderPosition {
     /// A reader adds 1 once it has consumed every write that was acknowledged before its previous advance.
     pub advance_count: u64,
-    /// By the cluster's clock. It serves only to remove the entries of readers that never returned.
+    /// By the cluster's clock. It serves only to recognize the readers that never returned.
     pub report_time_ms: u64,
     /// That of the last report that advanced, or else of the first. It is only shown to operators.
     pub advance_time_ms: u64,
@@ -30,6 +30,14 @@ pub struct ReaderPosition {
 impl ReaderPosition {
     /// How long the log is retained after the last report.
     pub const LIFETIME: Duration = Duration::from_hours(24);
+    /// A reader that has not advanced for this long says so, and so does the status.
+    pub const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+    /// Of the names of continuous backups, whose log even a full disk retains.
+    pub const BACKUP_NAME_PREFIX: &str = "backup-";
+
+    pub fn get_name(key: &str) -> &str {
+        &key[CLUSTER_KEY_PREFIX.len() + KEY_INFIX.len()..]
+    }
 
     pub fn format_key(name: &str) -> String {
         format!("{CLUSTER_KEY_PREFIX}{KEY_INFIX}{name}")
@@ -47,9 +55,8 @@ impl ReaderPosition {
     }
 
     pub fn list_by_name(topology: &Topology) -> BTreeMap<String, Self> {
-        let prefix_length = Self::format_key("").len();
         let entries = Self::iter_entries(topology);
-        entries.map(|(key, _, position)| (key[prefix_length..].to_owned(), position)).collect()
+        entries.map(|(key, _, position)| (Self::get_name(key).to_owned(), position)).collect()
     }
 
     /// Three little-endian words. A decoder ignores further bytes.

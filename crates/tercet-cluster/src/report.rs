@@ -52,6 +52,8 @@ pub struct StorageReport {
     pub certificates: Vec<CertificateStatus>,
     /// The median of a [`crate::LatencyWindow`].
     pub wal_write_latency: Option<Duration>,
+    /// The named readers whose next records the WAL may have.
+    pub served_readers: Vec<String>,
 }
 
 impl StorageReport {

@@ -77,6 +77,9 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
+    /// The start of the activity that names the readers for which a replica's move waits.
+    pub const AWAITED_READERS_LABEL: &str = "Log readers that need a replica that is to move";
+
     /// The name and the `advance_time_ms` of each reader whose position has not expired.
     pub fn iter_readers(&self, now_ms: u64) -> impl Iterator<Item = (&String, u64)> {
         let readers =

@@ -191,6 +191,11 @@ impl<F: FileSystem> Engine<F> {
         self.shared.wal.durable_position.get()
     }
 
+    /// The first position that is retained.
+    pub fn get_wal_start_position(&self) -> u64 {
+        self.shared.wal.get_segment_range().start * self.shared.wal.segment_bytes
+    }
+
     /// The WAL from `position` on keeps its usual retention while the disk is full.
     pub fn set_unarchived_position(&self, position: Option<u64>) {
         self.shared.unarchived_position.set(position.unwrap_or(u64::MAX));

@@ -143,6 +143,10 @@ impl BackupWriter {
         }
     }
 
+    pub fn get_location_id(&self) -> u32 {
+        self.destination.reservation.location_id
+    }
+
     /// Fails if the location no longer leads to this backup.
     pub async fn check_presence(&self) -> Result<()> {
         let path = format_manifest_path(&self.name, 0);

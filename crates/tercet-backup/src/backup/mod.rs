@@ -16,19 +16,19 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use continuation::Continuation;
+use continuation::{Continuation, SnapshotState};
 use increment::{BackupWriter, IncrementSummary};
 use progress::Progress;
 use retention::delete_old_backups;
 use schedule::Schedule;
 use tercet_archive::{Location, LocationArgs};
-use tercet_loader::{CONTROLLER_TIMEOUT, connect_to_cluster};
+use tercet_cluster::ReaderPosition;
+use tercet_loader::{CONTROLLER_TIMEOUT, StopSignals, connect_to_cluster};
 use tercet_net::NetworkConfig;
 use tercet_reader::{NamedPosition, Source};
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const INCREMENTS_PER_REPORT: u32 = 5;
 /// Well below the time after which the cluster stops keeping the log for a silent backup.
@@ -88,7 +88,7 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
             let reporter = tokio::spawn(
                 progress.clone().publish_periodically(interval.min(MAX_REPORT_INTERVAL)),
             );
-            let last = archive_continuously(&args, &source, &location, &progress).await?;
+            let last = archive_until_signal(&args, &source, &location, &progress).await?;
             reporter.abort();
             check_metadata(&last)?;
             // An aborted report can still commit, and would make the last one fail.
@@ -151,30 +151,56 @@ async fn apply_retention(
     result.context("cannot delete the old backups")
 }
 
-async fn archive_continuously(
+async fn archive_until_signal(
     args: &BackupArgs,
     source: &Source,
     location: &Location,
     progress: &Progress,
 ) -> Result<IncrementSummary> {
-    let (is_created_sender, is_created) = watch::channel(false);
+    let (mut signals, (stop_sender, is_stopping)) = (StopSignals::listen()?, watch::channel(false));
+    let wait_for_two_signals = async {
+        for _ in 0..2 {
+            _ = signals.run(std::future::pending::<Result<()>>()).await;
+            stop_sender.send_replace(true);
+        }
+    };
+    tokio::select! {
+        result = archive_continuously(args, source, location, progress, is_stopping) => result,
+        () = wait_for_two_signals => anyhow::bail!("stopped before the last increment was complete"),
+    }
+}
+
+/// Returns the last increment, which starts after `is_stopping` has become true.
+async fn archive_continuously(
+    args: &BackupArgs,
+    source: &Source,
+    location: &Location,
+    progress: &Progress,
+    mut is_stopping: watch::Receiver<bool>,
+) -> Result<IncrementSummary> {
+    let (state_sender, snapshot_state) = watch::channel(SnapshotState::Running);
     let first = BackupWriter::create(args, source.clone(), location, progress.clone()).await?;
     let schedule = &Schedule::start(source.controller.clone());
-    let position_name = format!("backup-{:016x}", xxh3_64(location.name.as_bytes()));
+    let hash = xxh3_64_with_seed(location.name.as_bytes(), first.get_location_id().into());
+    let position_name = format!("{}{hash:016x}", ReaderPosition::BACKUP_NAME_PREFIX);
     let position = &NamedPosition::register(source, &position_name).await;
+    position.set_advance_interval(args.archive_interval);
     let first_name = first.name.clone();
     let create_first = async {
-        let (backup, _) = write_snapshot(args, location, first).await?;
-        is_created_sender.send_replace(true);
-        anyhow::Ok((backup, signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?))
+        let (backup, state) = tokio::select! {
+            result = write_snapshot(args, location, first) => (Some(result?.0), SnapshotState::Complete),
+            _ = is_stopping.wait_for(|&is_stopping| is_stopping) => (None, SnapshotState::Abandoned),
+        };
+        state_sender.send_replace(state);
+        anyhow::Ok(backup)
     };
-    let continuation = Continuation { args, source, location, progress, schedule, is_created };
-    let continue_previous = async {
-        continuation.continue_backups(&first_name).await;
-        Ok(())
+    let continuation =
+        Continuation { args, source, location, progress, schedule, position, snapshot_state };
+    let continue_previous = async { Ok(continuation.continue_backups(&first_name).await) };
+    let (backup, continued) = tokio::try_join!(create_first, continue_previous)?;
+    let Some(mut backup) = backup else {
+        return continued.context("stopped during the snapshot, so no backup has the last writes");
     };
-    let (mut backup, mut interrupt, mut terminate) =
-        tokio::try_join!(create_first, continue_previous)?.0;
     let archive = async {
         // After a failed snapshot, it doubles with each further failure.
         let mut retry_delay = None;
@@ -190,7 +216,7 @@ async fn archive_continuously(
             };
             let is_due = || start.elapsed() >= retry_delay.unwrap_or(args.snapshot_interval);
             tokio::select! {
-                result = archive_until(args, schedule, &mut backup, is_due, Phase::Steady(position)) => result.map(drop)?,
+                result = archive_until(args, schedule, position, &mut backup, is_due, Phase::Steady) => result.map(drop)?,
                 () = delete_meanwhile => {}
             }
             // The old backup continues past the end of the new snapshot, which leaves no gap.
@@ -200,8 +226,14 @@ async fn archive_continuously(
                 is_created.set(true);
                 Ok(result)
             };
-            let archive_meanwhile =
-                archive_until(args, schedule, &mut backup, || is_created.get(), Phase::Overlapping);
+            let archive_meanwhile = archive_until(
+                args,
+                schedule,
+                position,
+                &mut backup,
+                || is_created.get(),
+                Phase::Overlapping,
+            );
             let result = match tokio::try_join!(create_next, archive_meanwhile)?.0 {
                 // It may have been created while the old backup's volume was not mounted.
                 Ok((next, _)) => next.check_presence().await.map(|()| next),
@@ -217,20 +249,17 @@ async fn archive_continuously(
             }
         }
     };
-    let mut wait_for_signal =
-        async || tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} };
-    let result: Result<()> =
-        tokio::select! { result = archive => result, () = wait_for_signal() => Ok(()) };
+    let result: Result<()> = tokio::select! {
+        result = archive => result,
+        _ = is_stopping.wait_for(|&is_stopping| is_stopping) => Ok(()),
+    };
     result?;
-    tokio::select! {
-        result = archive_until(args, schedule, &mut backup, || true, Phase::Exiting) => result,
-        () = wait_for_signal() => anyhow::bail!("stopped before the last increment was complete"),
-    }
+    archive_until(args, schedule, position, &mut backup, || true, Phase::Exiting).await
 }
 
 #[derive(Clone, Copy)]
-enum Phase<'a> {
-    Steady(&'a NamedPosition),
+enum Phase {
+    Steady,
     /// The next backup is taking its snapshot, and can need older records than a report implies.
     Overlapping,
     Exiting,
@@ -241,9 +270,10 @@ enum Phase<'a> {
 async fn archive_until(
     args: &BackupArgs,
     schedule: &Schedule,
+    position: &NamedPosition,
     backup: &mut BackupWriter,
     is_done: impl Fn() -> bool,
-    phase: Phase<'_>,
+    phase: Phase,
 ) -> Result<IncrementSummary> {
     let mut first_failure_start = None;
     loop {
@@ -252,11 +282,14 @@ async fn archive_until(
             Ok(summary) if is_last => return Ok(summary),
             Ok(_) => {
                 first_failure_start = None;
-                if let Phase::Steady(position) = phase {
+                let (is_steady, is_urgent) = (matches!(phase, Phase::Steady), schedule.is_urgent());
+                // A snapshot that loses its log only repeats some slots, so the cluster need not wait for it.
+                if is_steady || is_urgent {
                     position.advance_to(start);
-                    if schedule.is_urgent() {
-                        backup.progress.request_report();
-                    }
+                }
+                position.set_urgent(is_steady && is_urgent);
+                if is_steady && is_urgent {
+                    backup.progress.request_report();
                 }
             }
             Err(error) => {

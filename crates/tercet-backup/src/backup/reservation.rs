@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use tercet_archive::Location;
+use tercet_archive::catalog::list_backup_names;
 use tercet_archive::format::{format_backup_name, format_reservation_path};
 use tokio::time::sleep;
 
@@ -16,15 +17,30 @@ const MAX_ATTEMPTS: u32 = 20;
 pub struct Reservation {
     location: Location,
     pub backup_name: String,
+    /// The high half of the writer's ID. A new backup inherits it from the previous one, so it tells
+    /// two locations apart that have the same path on different machines.
+    pub location_id: u32,
     path: String,
+}
+
+/// Returns a random ID for a location without backups.
+async fn find_location_id(location: &Location) -> Result<u32> {
+    for name in list_backup_names(location).await?.iter().rev() {
+        let writers = location.list_names(&format!("{name}/writers")).await?;
+        if let Some(writer_id) = writers.iter().find_map(|name| name.parse::<u64>().ok()) {
+            return Ok((writer_id >> 32) as u32);
+        }
+    }
+    Ok(rand::random())
 }
 
 impl Reservation {
     /// Takes the name of `time_ms`, or of a slightly later time if another backup has that.
     pub async fn acquire(location: &Location, mut time_ms: u64) -> Result<Self> {
+        let location_id = find_location_id(location).await?;
         for _ in 0..MAX_ATTEMPTS {
             if let Some(reservation) =
-                Self::try_acquire(location, format_backup_name(time_ms)).await?
+                Self::try_acquire(location, format_backup_name(time_ms), location_id).await?
             {
                 return Ok(reservation);
             }
@@ -39,11 +55,16 @@ impl Reservation {
     ///
     /// Of two writers, the one that lists later sees both objects. Unlike a conditional write,
     /// this works with every file system and S3-compatible store.
-    pub async fn try_acquire(location: &Location, backup_name: String) -> Result<Option<Self>> {
-        let path = format_reservation_path(&backup_name, rand::random());
+    pub async fn try_acquire(
+        location: &Location,
+        backup_name: String,
+        location_id: u32,
+    ) -> Result<Option<Self>> {
+        let writer_id = u64::from(location_id) << 32 | u64::from(rand::random::<u32>());
+        let path = format_reservation_path(&backup_name, writer_id);
         location.write_object(&path, Vec::new()).await?;
         let writers = location.list_names(&format!("{backup_name}/writers")).await?;
-        let reservation = Self { location: location.clone(), backup_name, path };
+        let reservation = Self { location: location.clone(), backup_name, location_id, path };
         if writers.len() == 1 && location.list_names(&reservation.backup_name).await? == ["writers"]
         {
             return Ok(Some(reservation));

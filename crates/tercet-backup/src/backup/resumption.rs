@@ -51,6 +51,6 @@ pub async fn acquire_continuation(
         "the checkpoint of {path} is later than its manifest {last_increment}"
     );
     let path = format_continuation_path(path, checkpoint.next_increment, rand::random());
-    let reservation = Reservation::try_acquire(location, path.clone()).await?;
+    let reservation = Reservation::try_acquire(location, path.clone(), rand::random()).await?;
     Ok((reservation.with_context(|| format!("{path} has another writer"))?, checkpoint))
 }

@@ -35,6 +35,8 @@ pub struct ReplicaPlanner {
     balanced_nodes: Vec<NodeId>,
     is_strict_balance_requested: bool,
     unarchived_joins: UnarchivedJoins,
+    /// The named readers for which a switch waits.
+    pub awaited_readers: BTreeSet<String>,
 }
 
 impl ReplicaPlanner {
@@ -55,14 +57,17 @@ impl ReplicaPlanner {
             return;
         }
         self.next_round_time = now + ROUND_INTERVAL;
-        self.unarchived_joins.observe_backup(topology, now);
+        self.unarchived_joins.observe_readers(round);
+        self.awaited_readers.clear();
 
         let (mut departures, mut failed_learners) = (Departures::default(), BTreeSet::new());
         for (&id, node) in &topology.storage_nodes {
             let downtime = node.is_down.then(|| self.down_nodes.observe_key(id, now));
-            let is_leaving = node.is_superseded
-                || node.is_draining
-                || downtime >= Some(config.storage_replacement_delay);
+            let is_lost = node.is_superseded || downtime >= Some(config.storage_replacement_delay);
+            if is_lost {
+                departures.lost_nodes.insert(id);
+            }
+            let is_leaving = is_lost || node.is_draining;
             if is_leaving {
                 departures.leaving_nodes.insert(id);
             }
@@ -91,7 +96,8 @@ impl ReplicaPlanner {
         if topology.slots.ranges().iter().any(|(_, placement)| placement.replica_change.is_some()) {
             self.balanced_nodes.clear();
             cancel_changes(round, &departures, &failed_learners);
-            switch_replicas(round, takeovers, &mut self.unarchived_joins);
+            self.awaited_readers =
+                switch_replicas(round, takeovers, &departures, &mut self.unarchived_joins);
         } else if self.is_balance_pending(topology) {
             self.balance_zones(round);
         }
@@ -164,6 +170,8 @@ fn can_vote(liveness: &Liveness, node: NodeId) -> bool {
 #[derive(Default)]
 struct Departures {
     leaving_nodes: BTreeSet<NodeId>,
+    /// Those of them that are not expected to return.
+    lost_nodes: BTreeSet<NodeId>,
     /// Nodes that have been unable to vote for `NON_VOTING_TIMEOUT`, leaving or not.
     non_voting_nodes: BTreeSet<NodeId>,
 }
@@ -232,21 +240,14 @@ fn get_switch_cost(range: SlotRange) -> usize {
     range.slot_count().max(MAX_SWITCHING_SLOT_COUNT / MAX_SWITCHING_RANGE_COUNT)
 }
 
-/// Whether only `removed` can still give a continuous backup the log of `range`.
-fn is_needed_by_backup(
-    topology: &Topology,
-    joins: &UnarchivedJoins,
-    range: SlotRange,
-    placement: &Placement,
-    removed: NodeId,
-) -> bool {
-    let node = &topology.storage_nodes[&removed];
-    !node.is_down
-        && !node.is_superseded
-        && placement.replicas.iter().all(|&id| id == removed || joins.contains_replica(range, id))
-}
-
-fn switch_replicas(round: &mut Round, takeovers: &TakeoverPlanner, joins: &mut UnarchivedJoins) {
+/// Returns the named readers for which a switch waits.
+fn switch_replicas(
+    round: &mut Round,
+    takeovers: &TakeoverPlanner,
+    departures: &Departures,
+    joins: &mut UnarchivedJoins,
+) -> BTreeSet<String> {
+    let mut awaited_readers = BTreeSet::new();
     let Round { now, topology, liveness, .. } = *round;
     let mut quota = MAX_SWITCHING_SLOT_COUNT;
     for (range, placement) in topology.slots.ranges() {
@@ -275,15 +276,26 @@ fn switch_replicas(round: &mut Round, takeovers: &TakeoverPlanner, joins: &mut U
                 && !takeovers.has_switch_failed_recently(placement, now)
                 && liveness.get_compute_health(placement.assigned_owner.node).is_connected
                 && !takeovers.is_in_backoff(range, now)
-                && !is_needed_by_backup(topology, joins, range, placement, change.removed)
             {
+                let removed = change.removed;
+                if !departures.lost_nodes.contains(&removed) {
+                    let is_down = topology.storage_nodes[&removed].is_down;
+                    let readers = joins.list_dependent_readers(range, placement, removed, is_down);
+                    if !readers.is_empty()
+                        || !is_down && joins.is_needed_by_backup(range, placement, removed)
+                    {
+                        awaited_readers.extend(readers);
+                        continue;
+                    }
+                }
                 let slot_count = range.slot_count().min(quota);
                 let range = SlotRange::new(range.first, range.first + slot_count as Slot - 1);
                 quota = quota.saturating_sub(get_switch_cost(range));
                 let epoch = placement.assigned_owner.epoch;
-                joins.record_join(range, learner);
+                joins.record_join(range, learner, now);
                 round.push_command(LeaderCommand::SwitchReplica { range, epoch, learner });
             }
         }
     }
+    awaited_readers
 }

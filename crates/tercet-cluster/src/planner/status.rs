@@ -81,6 +81,14 @@ impl Planner {
             health.is_renewing() && !health.is_connected
         });
         diagnosis::add_diagnosis(&mut status, disconnected_nodes.map(|(_, node)| &node.address));
+        if !self.replicas.awaited_readers.is_empty() {
+            let names = Vec::from_iter(self.replicas.awaited_readers.iter().map(String::as_str));
+            status.activities.push(format!(
+                "{}: {}. `tercet remove-reader` releases one that will not return.",
+                ClusterStatus::AWAITED_READERS_LABEL,
+                names.join(", ")
+            ));
+        }
         status
     }
 }

@@ -36,6 +36,7 @@ pub struct MockNode {
     pub stale_slot_count: u32,
     pub proven_slot_count: u32,
     pub is_disk_full: bool,
+    pub served_readers: Vec<String>,
     /// The disk is too slow for a claim, but is not reported as stalled.
     pub withholds_promises: bool,
     pub mark: DiskMark,
@@ -458,6 +459,7 @@ impl MockCluster {
                         stale_slot_count: self.nodes[&id].stale_slot_count,
                         proven_slot_count: self.nodes[&id].proven_slot_count,
                         is_disk_full: self.nodes[&id].is_disk_full,
+                        served_readers: self.nodes[&id].served_readers.clone(),
                         mark: self.nodes[&id].mark,
                         ..report
                     }),

@@ -1,8 +1,9 @@
 use std::collections::BTreeSet;
 
+use tercet_cluster::planner::PlannerConfig;
 use tercet_cluster::status::BackupStatus;
-use tercet_cluster::{ClientCommand, ControllerError, LeaderCommand};
-use tercet_log::{SLOT_COUNT, SlotRange};
+use tercet_cluster::{ClientCommand, ControllerError, LeaderCommand, ReaderPosition};
+use tercet_log::{NodeId, SLOT_COUNT, SlotRange};
 
 use crate::mock_cluster::{MockCluster, ProcessState, SECOND, ZONES};
 
@@ -273,4 +274,61 @@ fn new_leader_keeps_the_last_old_replica_until_the_backup_has_passed() {
     }
     cluster.run_for(15 * SECOND);
     assert_eq!(nodes.map(|node| cluster.count_slots(node)), [0; 3]);
+}
+
+fn report_reader(cluster: &mut MockCluster, advances: bool) {
+    let key = ReaderPosition::format_key("feed");
+    let expected_revision = cluster.get_topology().metadata.get(&key).map(|entry| entry.revision);
+    let revision = expected_revision.unwrap_or(0) + 1;
+    let advance_count = if advances { revision } else { 0 };
+    let value = Some(ReaderPosition { advance_count, ..Default::default() }.encode());
+    let command = ClientCommand::SwapMetadata { key, expected_revision, revision, value };
+    cluster.execute_command(command).unwrap();
+}
+
+/// Drains all replicas of slot 0, and returns the one that remains for a stopped reader.
+fn drain_until_reader_is_awaited() -> (MockCluster, NodeId) {
+    let mut cluster = MockCluster::start(3, 6);
+    cluster.run_for(SECOND);
+    report_reader(&mut cluster, false);
+    let nodes = cluster.get_placement(0).replicas;
+    for node in nodes {
+        cluster.get_node_mut(node).served_readers = vec!["feed".to_owned()];
+        cluster.set_draining(node, true).unwrap();
+    }
+    cluster.run_for(100 * SECOND);
+    let old_nodes = Vec::from_iter(nodes.into_iter().filter(|&node| cluster.count_slots(node) > 0));
+    assert_eq!(old_nodes.len(), 1);
+    (cluster, old_nodes[0])
+}
+
+#[test]
+fn third_drain_waits_for_a_named_reader_through_a_leader_change_and_a_pause() {
+    let (mut cluster, old_node) = drain_until_reader_is_awaited();
+    cluster.replace_leader();
+    cluster.run_for(10 * SECOND);
+    cluster.get_node_mut(old_node).state = ProcessState::Paused;
+    cluster.run_for(15 * SECOND);
+    cluster.get_node_mut(old_node).state = ProcessState::Running;
+    for _ in 0..3 {
+        cluster.run_for(10 * SECOND);
+        assert!(cluster.get_placement(0).replicas.contains(&old_node));
+        report_reader(&mut cluster, true);
+    }
+    cluster.run_for(15 * SECOND);
+    assert_eq!(cluster.count_slots(old_node), 0);
+}
+
+#[test]
+fn third_drain_does_not_wait_for_a_reader_whose_log_is_gone() {
+    for is_lost in [false, true] {
+        let (mut cluster, old_node) = drain_until_reader_is_awaited();
+        match is_lost {
+            true => cluster.get_node_mut(old_node).state = ProcessState::Killed,
+            false => cluster.get_node_mut(old_node).served_readers.clear(),
+        }
+        let replacement_delay = PlannerConfig::default().storage_replacement_delay;
+        cluster.run_for(15 * SECOND + replacement_delay * u32::from(is_lost));
+        assert_eq!(cluster.count_slots(old_node), 0);
+    }
 }

@@ -73,7 +73,11 @@ pub fn run_drain(args: DrainArgs) -> anyhow::Result<()> {
                 let nodes = iter_nodes(status).filter(|node| ids.contains(&node.id));
                 let slot_counts = nodes.filter(NodeSummary::is_needed).map(|node| node.slot_count);
                 let slot_count = slot_counts.reduce(|sum, count| sum + count)?;
-                Some(format!("{subject} has {slot_count} slots left."))
+                let mut activities = status.activities.iter();
+                let reason =
+                    activities.find(|text| text.starts_with(ClusterStatus::AWAITED_READERS_LABEL));
+                let reason = reason.map_or(String::new(), |text| format!(" {text}"));
+                Some(format!("{subject} has {slot_count} slots left.{reason}"))
             })
             .await?;
         check_draining(admin, &ids).await?;

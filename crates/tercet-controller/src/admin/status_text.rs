@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytesize::ByteSize;
-use tercet_cluster::{CertificateKind, ClusterStatus};
+use tercet_cluster::{CertificateKind, ClusterStatus, ReaderPosition};
 use tercet_log::SLOT_COUNT;
 use tercet_net::clock::read_wall_clock_ms;
 
@@ -88,6 +88,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
         }),
         status.are_moves_frozen.then(|| super::FROZEN_NOTICE.to_owned()),
         format_list("Problems:", &status.problems),
+        describe_stalled_readers(status, read_wall_clock_ms()),
         format_list("In progress:", &status.activities),
         format_table(["CONTROLLER", "ZONE", "STATE", "LOG LAG"], controllers),
         format_table(
@@ -136,6 +137,15 @@ fn describe_backup(backup: tercet_cluster::status::BackupStatus) -> String {
     let age = format_age(backup.restorable_time_ms);
     let kind = if backup.is_continuous { "continuous" } else { "last" };
     format!("The {kind} backup has all writes until {age} ago.")
+}
+
+fn describe_stalled_readers(status: &ClusterStatus, now_ms: u64) -> Option<String> {
+    let timeout = ReaderPosition::STALL_TIMEOUT;
+    let readers = status.iter_readers(now_ms).filter(|&(_, advance_time_ms)| {
+        Duration::from_millis(now_ms.saturating_sub(advance_time_ms)) >= timeout
+    });
+    let names = Vec::from_iter(readers.map(|(name, _)| name.clone()));
+    format_list(&format!("Log readers that have not advanced for {timeout:?}:"), &names)
 }
 
 fn describe_read_replicas(status: &ClusterStatus) -> String {
@@ -187,4 +197,20 @@ fn format_table<const N: usize>(
         Vec::from_iter(cells).join("  ").trim_end().to_owned()
     });
     (rows.len() > 1).then(|| Vec::from_iter(lines).join("\n"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn status_names_the_readers_that_do_not_advance() {
+        let (mut status, now_ms) = (ClusterStatus::default(), read_wall_clock_ms());
+        for (name, advance_time_ms) in [("current", u64::MAX), ("stalled", now_ms - 60_000)] {
+            let position =
+                ReaderPosition { advance_count: 1, report_time_ms: now_ms, advance_time_ms };
+            status.readers.insert(name.to_owned(), position);
+        }
+        assert!(format_status(&status).contains("have not advanced for 60s:\n  stalled\n\n"));
+    }
 }

@@ -108,9 +108,12 @@ impl<F: FileSystem> StorageNode<F> {
     pub(super) fn measure_disk_space(&self) -> Result<DiskSpace> {
         let space = self.engine.measure_free_space()?;
         // Deletes and takeovers need the rest of the reserve more than a backup does.
+        // The reports of several backups are counted together, so only its name protects the slowest.
+        let named_position = self.reader_wal.lock().find_backup_start().unwrap_or(u64::MAX);
         let unarchived_position = self.unarchived_wal.lock().get_start_position();
+        let unarchived_position = unarchived_position.map(|position| position.min(named_position));
         self.engine.set_unarchived_position(unarchived_position.filter(|_| !space.is_exhausted));
-        self.engine.retain_for_readers(self.reader_wal.lock().find_start_position(), space);
+        self.engine.retain_for_readers(self.reader_wal.lock().find_start(), space);
         let is_full = self.engine.is_disk_full()?;
         let statistics = self.engine.get_statistics();
         let mut status = self.status.lock();

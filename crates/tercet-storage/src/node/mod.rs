@@ -10,7 +10,6 @@ mod golden_tests;
 mod hot_keys;
 mod maintenance;
 mod read;
-mod reader_wal;
 mod recovery;
 #[cfg(test)]
 mod recovery_tests;
@@ -33,7 +32,7 @@ pub use fragments::{FragmentAssembler, FragmentError};
 use parking_lot::{Mutex, MutexGuard};
 pub use read::finish_fetch;
 pub use recovery::RecoveredDisk;
-use tercet_cluster::{StorageReport, Topology};
+use tercet_cluster::{ReaderProgress, StorageReport, Topology};
 use tercet_data::KeyHasher;
 use tercet_engine::fs::FileSystem;
 use tercet_engine::{Engine, EngineConfig, RecordFile, StagedSnapshot};
@@ -52,7 +51,6 @@ pub use volatile_mark::{MarkStore, VolatileMark};
 use self::batch::BatchTimer;
 use self::hot_keys::HotKeyLists;
 use self::maintenance::MaintenanceState;
-use self::reader_wal::ReaderWal;
 use self::unarchived_wal::UnarchivedWal;
 use self::volatile_mark::MarkRecorder;
 
@@ -110,7 +108,8 @@ pub struct StorageNode<F: FileSystem> {
     marks: MarkRecorder,
     has_down_peer: AtomicBool,
     has_lagging_peer: AtomicBool,
-    reader_wal: Mutex<ReaderWal>,
+    /// In WAL positions.
+    reader_wal: Mutex<ReaderProgress<u64>>,
     unarchived_wal: Mutex<UnarchivedWal>,
     staged_snapshots: Mutex<BTreeMap<CopyId, StagedSnapshot<F>>>,
     /// For the next batch. Locked after `replica`.
@@ -326,6 +325,12 @@ impl<F: FileSystem> StorageNode<F> {
         self.detector.lock().has_unreported_return()
     }
 
+    /// For [`StorageReport::served_readers`].
+    pub fn list_served_readers(&self, wall_clock_ms: u64) -> Vec<String> {
+        let start_position = self.engine.get_wal_start_position();
+        self.reader_wal.lock().list_served_readers(start_position, wall_clock_ms)
+    }
+
     /// Does no disk I/O, so a node with a stalled disk keeps reporting.
     pub fn build_report(&self, now: Time) -> StorageReport {
         let view = self.detector.lock().poll_view(now);
@@ -357,6 +362,7 @@ impl<F: FileSystem> StorageNode<F> {
             is_disk_unconfirmed,
             boot_id: None,
             wal_write_latency: None,
+            served_readers: Vec::new(),
             certificates: Vec::new(),
         }
     }

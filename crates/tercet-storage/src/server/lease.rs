@@ -87,6 +87,7 @@ pub(super) async fn send_reports(server: Arc<Server>) {
             has_blocked_io: server.disk.has_blocked_io(),
             wal_write_latency: wal_writes.get_median(),
             boot_id: server.boot_id,
+            served_readers: server.node.list_served_readers(clock::read_wall_clock_ms()),
             certificates: server.controller.describe_certificates(),
             ..server.node.build_report(now)
         };

@@ -194,6 +194,42 @@ fn restart_leaves_no_gap() {
 }
 
 #[test]
+fn signal_during_the_first_snapshot_completes_the_previous_backup() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let (mut client, stopped) = (cluster.connect(), Archiver::start(&mut cluster, "1h"));
+    stopped.stop(&mut cluster);
+    increment_counters(&mut client);
+    let mut command = cluster.build_command(&["backup", &stopped.location, "--continuous"]);
+    let pid = cluster.processes_mut().spawn(&mut command, "backup");
+    let archiver = Archiver { pid, ..stopped };
+    wait_until("the new backup's reservation", DEFAULT_TIMEOUT, || {
+        fs::read_dir(&archiver.location).unwrap().count() == 2
+    });
+    archiver.stop(&mut cluster);
+    cluster.run_command(&["restore", &archiver.location, "--overwrite"]);
+    assert_counters_equal(&mut client, "1");
+}
+
+#[test]
+fn each_location_has_one_reader_name_although_their_paths_are_equal() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    for (machine, expected_count) in [("first", 1), ("second", 2), ("first", 2)] {
+        let directory = cluster.directory().join(machine);
+        fs::create_dir_all(directory.join("backups")).unwrap();
+        let location = directory.join("backups").display().to_string();
+        let count_backups = |cluster: &Cluster| {
+            cluster.run_command(&["list-backups", &location]).matches("all writes before").count()
+        };
+        let old_count = count_backups(&cluster);
+        let mut command = cluster.build_command(&["backup", "backups", "--continuous"]);
+        let pid = cluster.processes_mut().spawn(command.current_dir(directory), "backup");
+        wait_until("the snapshot", DEFAULT_TIMEOUT, || count_backups(&cluster) > old_count);
+        Archiver { pid, location }.stop(&mut cluster);
+        assert_eq!(cluster.run_command(&["status"]).matches("backup-").count(), expected_count);
+    }
+}
+
+#[test]
 fn crash_leaves_no_gap() {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
     let mut client = cluster.connect();

@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
+use tercet_cluster::ClusterStatus;
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_for_value, wait_until};
 
 use crate::continuous::{Archiver, assert_counters_equal, increment_counters};
@@ -107,4 +108,38 @@ fn drains_in_three_zones_do_not_wait_for_a_long_archive_interval() {
     archiver.stop(&mut cluster);
     cluster.run_command(&["restore", &archiver.location, "--overwrite", "--time", &time]);
     assert_counters_equal(&mut client, "1");
+}
+
+#[test]
+fn added_storage_nodes_leave_a_stopped_feed_no_gap() {
+    let builder = Cluster::builder().compute_nodes(1).env("TERCET_MEMTABLE_SIZE", "1MiB");
+    let mut cluster = builder.env("TERCET_MAX_RETAINED_WAL", "32MiB").start();
+    fill_log(&cluster);
+    let path = cluster.directory().join("position").display().to_string();
+    let start_feed = |cluster: &mut Cluster| {
+        let mut command = cluster.build_command(&["changes", "--position-file", &path]);
+        cluster.processes_mut().spawn(&mut command, "feed")
+    };
+    let pid = start_feed(&mut cluster);
+    wait_until("the feed's start", DEFAULT_TIMEOUT, || {
+        cluster.processes_mut().read_log("feed").contains("reading slots")
+    });
+    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
+    increment_counters(&mut cluster.connect());
+
+    ["a", "b", "c"].iter().for_each(|zone| add_storage_node(&mut cluster, zone));
+    wait_until("the last moves wait for the feed", DEFAULT_TIMEOUT, || {
+        cluster.run_command(&["status"]).contains(ClusterStatus::AWAITED_READERS_LABEL)
+    });
+    start_feed(&mut cluster);
+    wait_until("the feed's lines", DEFAULT_TIMEOUT, || {
+        let log = cluster.processes_mut().read_log("feed");
+        assert!(!log.contains("gap"), "{log}");
+        (0..50).all(|index| log.contains(&format!("\"counter:{index}\"")))
+    });
+    wait_until("the end of the moves", DEFAULT_TIMEOUT, || {
+        let status: ClusterStatus =
+            serde_json::from_str(&cluster.run_command(&["status", "--json"])).unwrap();
+        status.is_stable
+    });
 }
