@@ -147,6 +147,11 @@ impl BackupWriter {
         self.destination.reservation.location_id
     }
 
+    /// If so, the backup may be listed already.
+    pub fn has_uploaded_snapshot(&self) -> bool {
+        self.checkpoint.next_increment > 0
+    }
+
     /// Fails if the location no longer leads to this backup.
     pub async fn check_presence(&self) -> Result<()> {
         let path = format_manifest_path(&self.name, 0);

@@ -121,15 +121,16 @@ async fn create_backup(
     location: &Location,
     progress: &Progress,
 ) -> Result<(BackupWriter, IncrementSummary)> {
-    let backup = BackupWriter::create(args, source.clone(), location, progress.clone()).await?;
-    write_snapshot(args, location, backup).await
+    let mut backup = BackupWriter::create(args, source.clone(), location, progress.clone()).await?;
+    let summary = write_snapshot(args, location, &mut backup).await?;
+    Ok((backup, summary))
 }
 
 async fn write_snapshot(
     args: &BackupArgs,
     location: &Location,
-    mut backup: BackupWriter,
-) -> Result<(BackupWriter, IncrementSummary)> {
+    backup: &mut BackupWriter,
+) -> Result<IncrementSummary> {
     let summary = backup.write_increment(!args.continuous).await?;
     if args.continuous {
         // The previous backup's last increment must start after this one's first restorable time.
@@ -137,7 +138,7 @@ async fn write_snapshot(
     }
     let size = ByteSize(summary.stored_bytes);
     writeln!(std::io::stdout(), "Created backup {} ({size}) in {}.", backup.name, location.name)?;
-    Ok((backup, summary))
+    Ok(summary)
 }
 
 async fn apply_retention(
@@ -179,7 +180,7 @@ async fn archive_continuously(
     mut is_stopping: watch::Receiver<bool>,
 ) -> Result<IncrementSummary> {
     let (state_sender, snapshot_state) = watch::channel(SnapshotState::Running);
-    let first = BackupWriter::create(args, source.clone(), location, progress.clone()).await?;
+    let mut first = BackupWriter::create(args, source.clone(), location, progress.clone()).await?;
     let schedule = &Schedule::start(source.controller.clone());
     let hash = xxh3_64_with_seed(location.name.as_bytes(), first.get_location_id().into());
     let position_name = format!("{}{hash:016x}", ReaderPosition::BACKUP_NAME_PREFIX);
@@ -187,12 +188,18 @@ async fn archive_continuously(
     position.set_advance_interval(args.archive_interval);
     let first_name = first.name.clone();
     let create_first = async {
-        let (backup, state) = tokio::select! {
-            result = write_snapshot(args, location, first) => (Some(result?.0), SnapshotState::Complete),
-            _ = is_stopping.wait_for(|&is_stopping| is_stopping) => (None, SnapshotState::Abandoned),
+        let mut is_complete = tokio::select! {
+            result = write_snapshot(args, location, &mut first) => result.map(|_| true)?,
+            _ = is_stopping.wait_for(|&is_stopping| is_stopping) => false,
         };
-        state_sender.send_replace(state);
-        anyhow::Ok(backup)
+        if !is_complete && first.has_uploaded_snapshot() {
+            is_complete = write_snapshot(args, location, &mut first).await.map(|_| true)?;
+        }
+        state_sender.send_replace(match is_complete {
+            true => SnapshotState::Complete,
+            false => SnapshotState::Abandoned,
+        });
+        anyhow::Ok(is_complete.then_some(first))
     };
     let continuation =
         Continuation { args, source, location, progress, schedule, position, snapshot_state };
