@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use tercet_archive::Location;
 use tercet_archive::catalog::list_backup_names;
 use tercet_archive::format::{format_backup_name, format_reservation_path};
+use tercet_archive::{Location, is_damage};
 use tokio::time::sleep;
 
 const MAX_ATTEMPTS: u32 = 20;
@@ -25,7 +25,12 @@ pub struct Reservation {
 
 /// Returns a random ID for a location without backups.
 async fn find_location_id(location: &Location) -> Result<u32> {
-    for name in list_backup_names(location).await?.iter().rev() {
+    let names = match list_backup_names(location).await {
+        // Some stores create a bucket with its first object.
+        Err(error) if is_damage(&error) => Vec::new(),
+        result => result?,
+    };
+    for name in names.iter().rev() {
         let writers = location.list_names(&format!("{name}/writers")).await?;
         if let Some(writer_id) = writers.iter().find_map(|name| name.parse::<u64>().ok()) {
             return Ok((writer_id >> 32) as u32);
