@@ -167,6 +167,7 @@ const GO_REDIS: ClientProfile = ClientProfile {
     shard_subscriber: ShardSubscriber::AnyNode,
     repeats_pipeline_after_first_error: true,
     repeats_queued_commands_singly: true,
+    reads_push_inside_pipeline: true,
     ..CONFORMING
 };
 

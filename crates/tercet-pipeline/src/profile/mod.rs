@@ -143,7 +143,7 @@ pub struct ClientProfile {
     /// It repeats only the refused commands of a transaction, unless EXEC is refused.
     pub repeats_queued_commands_singly: bool,
     /// It reads a push after it has routed a pipeline's first request. The later ones would follow
-    /// the new map, and overtake that one's redirect.
+    /// the new map, and overtake that one's redirect. Or it takes the push for that request's reply.
     pub reads_push_inside_pipeline: bool,
     /// It moves its shard channels only when it reloads its map.
     pub moves_channels_on_map_reload: bool,

@@ -47,6 +47,20 @@ fn takeover_is_not_pushed_to_redis_py() {
     client.assert_replies("EXISTS a", "0");
 }
 
+/// Its pipelines would take the push for a reply, and return each value for the next key.
+#[test]
+fn takeover_is_not_pushed_to_go_redis() {
+    let cluster = Cluster::start();
+    let unnamed_client = Client::connect_to_owner(&cluster, HEALTHY_KEY);
+    let mut clients = [connect_as(&cluster, "go-redis(,go1.24)"), unnamed_client];
+    for client in &mut clients {
+        client.call("hello 3");
+        client.assert_replies("client maint_notifications on", "+OK");
+    }
+    pause_owner(&cluster);
+    clients.iter_mut().for_each(|client| client.assert_replies("set a 1", "+OK"));
+}
+
 #[test]
 fn tested_library_is_redirected_once_on_a_lone_read() {
     let cluster = Cluster::start();
