@@ -43,7 +43,7 @@ impl Confirmation {
             | ClientUnblock | Monitor | CommandLogGet | CommandLogReset | HotkeysGet
             | HotkeysReset | HotkeysStart | HotkeysStop | SlowlogGet | SlowlogReset
             | LatencyReset | ConfigResetStat | PubsubChannels | PubsubShardChannels
-            | ScriptFlush | Debug => Self::Required,
+            | ScriptFlush | StandbyRole | Debug => Self::Required,
             // It reads former slots from storage, without a lease.
             Scan | ClusterScan => Self::Required,
             // Clients send INFO when they connect, so without a confirmation it only omits statistics.

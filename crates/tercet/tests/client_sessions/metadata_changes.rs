@@ -217,7 +217,9 @@ fn login_that_a_deposed_node_could_not_confirm_is_restricted_and_then_closed() {
     let is_accepted = client.call("AUTH alice old").as_error().is_none();
     let info = client.call_for_text("INFO everything");
     assert!(info.contains("loading:0") && !info.contains("connected_clients"), "{info}");
-    for command in ["MEMORY STATS", "LATENCY HISTOGRAM", "PUBSUB NUMPAT", "SLOWLOG LEN"] {
+    for command in
+        ["MEMORY STATS", "LATENCY HISTOGRAM", "PUBSUB NUMPAT", "SLOWLOG LEN", "STANDBY ROLE"]
+    {
         client.assert_replies(&format!("{command}\nPING"), "-ERR This node cannot... | +PONG");
     }
     client.assert_replies(
