@@ -1,5 +1,7 @@
 //! Commands that use the connection, the node or the cluster instead of one slot's data.
 
+use tercet_wire::ClusterVersion;
+
 use super::{
     Group, LATER_COMMANDS_VERSION, define_container, define_help, define_refused, define_server,
     define_stateless,
@@ -385,7 +387,7 @@ pub(super) fn define_groups() -> Vec<Group> {
                 define_help("script|help", "loading stale @scripting"),
                 define_server("script|kill", 2, "noscript allow_busy @scripting", ScriptKill).with_tips("request_policy:all_shards response_policy:one_succeeded").with_difference("Also kills a script that has written, and undoes its writes."),
                 define_server("script|load", 3, "noscript stale @scripting", ScriptLoad).with_tips("request_policy:all_nodes response_policy:all_succeeded"),
-                define_server("script|show", 3, "noscript stale @scripting", ScriptShow).with_min_version(LATER_COMMANDS_VERSION).with_difference("Behaves as in Valkey 9."),
+                define_server("script|show", 3, "noscript stale @scripting", ScriptShow).with_min_version(ClusterVersion(7)).with_difference("Behaves as in Valkey 9."),
             ]),
         ]),
         ("pubsub", vec![

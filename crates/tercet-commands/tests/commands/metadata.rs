@@ -1,7 +1,8 @@
 use tercet_commands::{
-    EventClasses, Requirement, find_command, get_all_commands, render_documentation,
+    CommandSpec, EventClasses, Requirement, find_command, get_all_commands, render_documentation,
     resolve_command,
 };
+use tercet_wire::ClusterVersion;
 
 use crate::split_arguments;
 
@@ -104,4 +105,11 @@ fn loaded_key_is_idle_since_its_table_was_loaded() {
 fn lolwut_prints_the_version() {
     let expected = format!("Tercet ver. {}\n", env!("CARGO_PKG_VERSION"));
     assert_eq!(crate::TestSlot::new().get_reply("LOLWUT VERSION 5").as_str(), Some(&*expected));
+}
+
+/// The previous release cannot read users whose rules name a command that it lacks.
+#[test]
+fn new_commands_need_the_new_cluster_version() {
+    let is_old = |spec: &&&CommandSpec| spec.min_cluster_version <= ClusterVersion::MIN;
+    assert_eq!(get_all_commands().iter().filter(is_old).count(), 446, "see docs/upgrades.md");
 }

@@ -19,7 +19,7 @@ use tercet_net::{Connection, Service};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use super::Node;
+use super::{LoginStatus, Node};
 use crate::metadata::{MetadataEntries, UPDATE_TIMEOUT};
 use crate::pubsub::UserSource;
 use crate::replication::{ClockReading, read_clocks, read_time};
@@ -104,6 +104,7 @@ impl Node {
     pub async fn run_metadata_queries(&self) {
         let MetadataConfirmation { query_time, query_trigger, has_timed_out } =
             &self.metadata_confirmation;
+        let mut has_unconfirmed_logins = false;
         loop {
             let is_requested = timeout(CHECK_INTERVAL, query_trigger.notified()).await.is_ok();
             let start = read_clocks();
@@ -124,9 +125,16 @@ impl Node {
             // The task that follows the topology reports errors.
             _ = self.refresh_metadata();
             query_time.send_replace(start.monotonic);
-            // Otherwise a much later change of a password would close an idle connection.
-            if has_timed_out.swap(false, SeqCst) {
-                self.clients.collect_all().iter().for_each(|client| _ = self.verify_login(client));
+            // Otherwise a much later change of a password would close an idle connection. A login
+            // that has arrived during this query needs another.
+            if has_timed_out.swap(false, SeqCst) || has_unconfirmed_logins {
+                let clients = self.clients.collect_all();
+                let statuses =
+                    Vec::from_iter(clients.iter().map(|client| self.verify_login(client)));
+                has_unconfirmed_logins = statuses.contains(&LoginStatus::Unconfirmed);
+                if has_unconfirmed_logins {
+                    query_trigger.notify_one();
+                }
             }
         }
     }

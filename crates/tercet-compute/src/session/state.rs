@@ -184,6 +184,12 @@ impl SessionState {
             tracker.set_user(user.clone());
         }
         let is_subscribed = self.client.is_subscribed();
+        // Nothing would check the login under which these were registered.
+        if (is_subscribed || self.tracking.is_some())
+            && self.node.verify_login(&self.client) != LoginStatus::Confirmed
+        {
+            self.client.request_close();
+        }
         let mut details = self.client.details.lock();
         if is_subscribed {
             details.subscriber_names.insert(self.user.name.clone());

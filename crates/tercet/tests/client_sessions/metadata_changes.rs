@@ -278,6 +278,35 @@ fn revoked_login_changes_no_user_when_the_controllers_return() {
     administrator.assert_replies("ACL USERS", "['alice', 'default']");
 }
 
+#[test]
+fn second_login_keeps_no_subscription_of_a_revoked_one() {
+    let fault = parse_fault("partition", "controller");
+    let mut testbed = start_testbed(std::slice::from_ref(&fault));
+    let (mut client, _) = log_in_at_deposed_node(&mut testbed, &fault);
+    client.call("HELLO 3");
+    client.assert_replies("PSUBSCRIBE *", ">['psubscribe'...");
+    client.assert_replies("AUTH default any", "+OK");
+    resume_compute_nodes(&testbed.cluster);
+    client.assert_closed();
+}
+
+#[test]
+fn valid_login_of_an_outage_survives_a_later_change_of_its_password() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    let [mut administrator, mut client] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    administrator.assert_replies("ACL SETUSER alice on >old allkeys +@all", "+OK");
+    let nodes = [Role::Storage, Role::Controller].map(|role| cluster.find_nodes(role)).concat();
+    nodes.iter().for_each(|&node| cluster.pause(node));
+    administrator.wait_for_reply("ACL USERS", "cannot confirm");
+    client.assert_replies("AUTH alice old", "+OK");
+    nodes.iter().for_each(|&node| cluster.resume(node));
+    administrator.wait_for_reply("SET a 1", "+OK");
+    // The node checks such logins in the background.
+    sleep(Duration::from_secs(2));
+    administrator.wait_for_reply("ACL SETUSER alice resetpass >new", "+OK");
+    client.assert_replies("GET a", "'1'");
+}
+
 /// Restarts `node` behind a proxy for its bus port.
 fn insert_bus_proxy(cluster: &mut Cluster, node: NodeIndex) -> Proxy {
     let address = cluster.node(node).get_flag("--bus-listen").unwrap().to_owned();
