@@ -53,15 +53,18 @@ list_surplus_pods() {
   done
 }
 
-# Keeps the pod $1 from starting, since it would get slots. Fails if it runs, or does not exist yet.
+# Keeps the pod $1 from starting, since it would get slots. Fails if it runs.
 # No registry is asked for an invalid image name, and the restart job replaces a pod with another hash.
 block_pod() {
   local start_time patch='{"metadata": {"annotations": {"tercet/spec-hash": "blocked"}},
     "spec": {"containers": [{"name": "tercet", "image": "Blocked-By-Drain"}]}}'
   start_time=$(list_objects pods ':status.containerStatuses[?(@.name=="tercet")].state.running.startedAt' \
     --field-selector "metadata.name=$1") || exit
-  [[ $start_time == "<none>" ]] || return 1
-  run_kubectl patch pod "$1" --patch "$patch" || exit
+  case $start_time in
+  "") ;; # A quota can prevent its creation for good.
+  "<none>") run_kubectl patch pod "$1" --patch "$patch" || exit ;;
+  *) return 1 ;;
+  esac
 }
 
 # Repeats until a pass finds no new node, because a surplus pod can start during the others' drains.
@@ -74,7 +77,10 @@ drain_surplus_pods() {
     for pod in $pods; do
       address=$(find_address "$pod")
       if [[ -z $address ]]; then
-        block_pod "$pod" || is_complete=
+        if ! block_pod "$pod"; then
+          print_progress "Waiting for $pod to register."
+          is_complete=
+        fi
         continue
       fi
       # It could return with a new disk.

@@ -81,8 +81,13 @@ fn message_ids_are_refused_until_the_upgrade_is_finalized() {
     }
     cluster.connect().call_until_success(["XADD", "s", "1-0", "f", "v"]);
     let mut client = Client::connect_to_first(&cluster);
-    for command in ["XADD s IDMPAUTO p * f v", "XCFGSET s IDMP-MAXSIZE 5", "XIDMPRECORD s p m 1-0"]
-    {
+    for command in [
+        "XADD s IDMPAUTO p * f v",
+        "XCFGSET s IDMP-MAXSIZE 5",
+        "XIDMPRECORD s p m 1-0",
+        "ACL SETUSER user -script|show",
+        "ACL SETUSER user (+xcfgset)",
+    ] {
         let reply = client.call(command);
         assert!(reply.as_error().is_some_and(|error| error.contains("version 7")), "{reply:?}");
     }
