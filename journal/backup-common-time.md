@@ -3,7 +3,7 @@
 **Problem.** A single backup read each slot once, at different moments. With writers that increment a debit and then a credit in another
 slot, a restore had 72 of 794 credits without their debit. The end of a continuous backup had the same fault, in a window of a few milliseconds.
 
-A cut across slots cannot be found without a clock: the order of two writes is known only to their client. Records carry the storage nodes'
+The first design assumed that a cut across slots needs a clock: the order of two writes is known only to their client. Records carry the storage nodes'
 median time to within a round trip, and a commit takes longer than that, so the cut uses these timestamps.
 
 | Option | Verdict |
@@ -29,6 +29,22 @@ With one zone 800 ms fast, three of three backups had gaps among their last 330 
 
 **A wrong guess.** The test of debits and credits passed for the end of the old continuous backup, because that window is short. The test therefore
 also asserts that no restored write was sent after the listed end.
+
+## A cut without a clock
+
+That assumption was wrong. While no write can be acknowledged, no write can depend on one that is missing. So the backup asks the replicas to start no further WAL batch, and to report
+where their logs end. With a quorum of answers for each slot, it releases them. Every later record needs one of those replicas, and so is acknowledged after the release, while every reported record was sent before it.
+A replica ends its pause after 0.5 s by closing the connection, so an answer to the release proves that the pause has lasted, whatever any clock says.
+
+| Option | Verdict |
+|---|---|
+| Owners withhold their replies | Needs every owner, also one that is cut off or starting, and a connection from the tool to the compute nodes |
+| Probe until two probes agree | Never ends under load |
+| Owners wait out the clocks' uncertainty before each reply | Would fix `--time` too, but adds up to 1 s to every write while a zone is down |
+| Pause for every increment | Would fix the end of a killed backup, but stops all writes for about 15 ms every 2 s |
+| **Pause the replicas for the last increment** | Works with a zone down. The longest write during a backup took 16 to 19 ms instead of 5 to 17 ms |
+
+Only the last was built.
 
 ## `--exact`
 

@@ -35,7 +35,9 @@ pub use delta::TopologyDelta;
 pub use read_replicas::{
     MAX_REPLICA_READ_LATENCY, READ_REPLICAS_VERSION, ReadReplica, ReadReplicaListing,
 };
-pub use reader_position::{FOLLOW_LOG_VERSION, READER_POSITION_VERSION, ReaderPosition};
+pub use reader_position::{
+    FOLLOW_LOG_VERSION, READER_POSITION_VERSION, ReaderPosition, WRITE_PAUSE_VERSION,
+};
 pub use reader_progress::ReaderProgress;
 pub use replica_recovery::*;
 pub use report::*;

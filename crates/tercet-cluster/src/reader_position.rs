@@ -13,6 +13,8 @@ use crate::{CLUSTER_KEY_PREFIX, Topology};
 pub const READER_POSITION_VERSION: ClusterVersion = ClusterVersion(6);
 /// From this version on, storage nodes answer `ReadOperation::FollowLog`.
 pub const FOLLOW_LOG_VERSION: ClusterVersion = ClusterVersion(6);
+/// From this version on, storage nodes answer `ReadOperation::PauseAndProbeLogs`.
+pub const WRITE_PAUSE_VERSION: ClusterVersion = ClusterVersion(7);
 const KEY_INFIX: &str = "reader/";
 
 /// A reader's last report. It names no LSN: each storage node notes where its own WAL ended when it saw

@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::batch_queue::{Batch, BatchReceiver, BatchSender, create_queue};
-use crate::probe::Probes;
+use crate::probe::{ProbeMode, Probes};
 use crate::progress::{SlotProgress, Slots, Stall, Succession};
 use crate::round::STALL_TIMEOUT;
 use crate::source::ItemStream;
@@ -138,7 +138,7 @@ impl Following {
     ) -> Result<Vec<ItemStream>> {
         let mut starts_by_node: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
         let slot_numbers = Vec::from_iter(slots.keys().copied());
-        let answers = self.source.probe_slots(topology, &slot_numbers, false).await;
+        let answers = self.source.probe_slots(topology, &slot_numbers, ProbeMode::Quorum).await;
         let slow_nodes = self.source.slow_nodes.list_nodes();
         for ((&slot, progress), probes) in slots.iter_mut().zip(answers.values()) {
             let lsn = progress.read_lsn.context("a slot has no position")?;
@@ -181,7 +181,11 @@ impl Following {
                 probes.spawn(async move {
                     sleep_until(probe_time).await;
                     source
-                        .probe_slots(&source.controller.get_topology(), &slot_numbers, false)
+                        .probe_slots(
+                            &source.controller.get_topology(),
+                            &slot_numbers,
+                            ProbeMode::Quorum,
+                        )
                         .await
                 });
             }

@@ -20,6 +20,7 @@ mod cut;
 mod fallback;
 mod follower;
 mod named_position;
+mod pause;
 mod probe;
 mod progress;
 mod round;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use tercet_archive::Position;
 use tercet_cluster::Topology;
 use tercet_loader::Retry;
@@ -15,8 +16,18 @@ use tercet_log::{Epoch, LogPosition, Lsn, NodeId, QUORUM_SIZE, Slot, SlotRange};
 use tokio::time::timeout;
 
 use crate::Source;
+use crate::source::ItemStream;
 
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy)]
+pub(crate) enum ProbeMode<'a> {
+    Quorum,
+    /// Every node that is up is awaited.
+    All,
+    /// Each node that answers pauses its writes, and its stream is added here.
+    Pausing(&'a Mutex<Vec<ItemStream>>),
+}
 
 /// The answers of one slot's replicas.
 #[derive(Default)]
@@ -79,7 +90,8 @@ impl Source {
             anyhow::Ok((slot, find(&probes).ok_or_else(create_error)?))
         };
         loop {
-            let answers = self.probe_slots(&self.controller.get_topology(), &slots, false).await;
+            let answers =
+                self.probe_slots(&self.controller.get_topology(), &slots, ProbeMode::Quorum).await;
             match answers.into_iter().map(select_end).collect() {
                 Ok(positions) => return Ok(positions),
                 Err(error) => retry.wait_after(error).await?,
@@ -89,12 +101,12 @@ impl Source {
 
     /// Asks the replicas where their logs end, until each slot has a quorum of answers. A node that
     /// is down may answer from memory although its disk is stalled, so then the others are awaited.
-    /// So they are if only slow nodes have answered. With `awaits_all`, every node that is up is awaited.
+    /// So they are if only slow nodes have answered.
     pub(crate) async fn probe_slots(
         &self,
         topology: &Topology,
         slots: &[Slot],
-        awaits_all: bool,
+        mode: ProbeMode<'_>,
     ) -> BTreeMap<Slot, Probes> {
         let mut slots_by_node: BTreeMap<NodeId, Vec<Slot>> = BTreeMap::new();
         for &slot in slots {
@@ -106,9 +118,10 @@ impl Source {
         }
         let is_up = |node: &NodeId| !topology.storage_nodes[node].is_down;
         let mut awaited_nodes: BTreeSet<_> = slots_by_node.keys().copied().filter(is_up).collect();
+        let awaits_all = matches!(mode, ProbeMode::All);
         let slow_nodes = self.slow_nodes.list_nodes();
         let probe = async |(node, slots)| {
-            (node, timeout(PROBE_TIMEOUT, self.probe_node(topology, node, slots)).await)
+            (node, timeout(PROBE_TIMEOUT, self.probe_node(topology, node, slots, mode)).await)
         };
         let mut requests: FuturesUnordered<_> = slots_by_node.into_iter().map(probe).collect();
         let mut answers: BTreeMap<_, _> =
@@ -146,14 +159,21 @@ impl Source {
         topology: &Topology,
         node: NodeId,
         slots: Vec<Slot>,
+        mode: ProbeMode<'_>,
     ) -> Result<Vec<LogProbe>> {
-        let mut stream =
-            self.start_read(topology, node, ReadOperation::ProbeLogs { slots }).await?;
+        let operation = match mode {
+            ProbeMode::Pausing(_) => ReadOperation::PauseAndProbeLogs { slots },
+            _ => ReadOperation::ProbeLogs { slots },
+        };
+        let mut stream = self.start_read(topology, node, operation).await?;
         let mut probes = Vec::new();
         while let Some(item) = stream.receive_item().await? {
             if let ReadItem::Probe(probe) = item {
                 probes.push(*probe);
             }
+        }
+        if let ProbeMode::Pausing(streams) = mode {
+            streams.lock().push(stream);
         }
         Ok(probes)
     }

@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::copier::{Copier, RequestKind};
+use crate::probe::ProbeMode;
 use crate::progress::{Fallback, SlotProgress, Slots, Stall};
 use crate::tail::Tail;
 use crate::{Cut, Source};
@@ -276,7 +277,8 @@ impl Source {
         let mut tails_by_node: BTreeMap<NodeId, BTreeMap<Slot, Tail>> = BTreeMap::new();
         let (mut result, slow_nodes) = (AttemptResult::default(), self.slow_nodes.list_nodes());
         let awaits_all = slots.values().any(SlotProgress::is_next_record_missing_twice);
-        for (slot, probes) in self.probe_slots(&topology, pending, awaits_all).await {
+        let mode = if awaits_all { ProbeMode::All } else { ProbeMode::Quorum };
+        for (slot, probes) in self.probe_slots(&topology, pending, mode).await {
             let (Some(progress), Some(end)) = (slots.get_mut(&slot), probes.find_log_end()) else {
                 continue;
             };

@@ -80,6 +80,18 @@ impl ItemStream {
         }
         Ok(self.items.next().inspect(|item| self.digest_relay.handle_item(self.node, item)))
     }
+
+    /// Ends the pause of a `PauseAndProbeLogs`. Fails unless it has lasted until now.
+    pub(crate) async fn end_pause(mut self) -> Result<()> {
+        let operation = ReadOperation::Echo { payload: Bytes::new() };
+        self.connection.send(&create_request(self.node, operation)).await?;
+        self.is_last = false;
+        self.receive_item().await.map(drop)
+    }
+}
+
+fn create_request(storage_node: NodeId, operation: ReadOperation) -> ReadRequest {
+    ReadRequest { request_id: 0, storage_node, class: ReadClass::Maintenance, operation }
 }
 
 impl Source {
@@ -156,14 +168,7 @@ impl Source {
         let address = &topology.storage_nodes[&node].address;
         let connect = async {
             let mut connection = self.network.connect(address, Service::Read).await?;
-            connection
-                .send(&ReadRequest {
-                    request_id: 0,
-                    storage_node: node,
-                    class: ReadClass::Maintenance,
-                    operation,
-                })
-                .await?;
+            connection.send(&create_request(node, operation)).await?;
             std::io::Result::Ok(connection)
         };
         let result =

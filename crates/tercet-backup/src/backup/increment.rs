@@ -180,7 +180,8 @@ impl BackupWriter {
     /// confirmed the metadata since, and the last round with the outputs of all.
     ///
     /// The time separates writes only as well as the clocks agree. So the last increment has two rounds,
-    /// and the first decides without a clock which writes were acknowledged before it.
+    /// and the first decides without a clock which writes were acknowledged before it. The second ends
+    /// in a brief pause of all writes, or else at a time too.
     async fn read_rounds(&self, is_last: bool) -> Result<(u64, bool, Round<Vec<Frame>>)> {
         let Checkpoint { lsns, epochs, .. } = &self.checkpoint;
         let find_position = |(&slot, lsn): (&Slot, &Option<Lsn>)| {
@@ -194,11 +195,16 @@ impl BackupWriter {
             tail_items: Vec::new(),
         };
         for round_count in 1..=MAX_ROUND_COUNT {
-            let dispute_count = self.source.dispute_count.load(Relaxed);
-            let time_ms = *self.source.read_clock().await?.start();
-            let is_undisputed = self.source.dispute_count.load(Relaxed) == dispute_count;
-            let cut = is_undisputed.then(|| Arc::new(Cut { time_ms, min_lsns: previous.end_lsns }));
-            let options = RoundOptions { cut, ..self.options.clone() };
+            let is_first_of_two = is_last && round_count == 1;
+            let causal_cut = match is_last && !is_first_of_two {
+                true => self.source.find_causal_cut().await?,
+                false => None,
+            };
+            let (time_ms, cut) = match causal_cut {
+                Some((time_ms, cut)) => (time_ms, Some(cut)),
+                None => self.find_time_cut(previous.end_lsns).await?,
+            };
+            let options = RoundOptions { cut: cut.map(Arc::new), ..self.options.clone() };
             let read = self.source.read_slots(&previous.positions, &options, || {
                 ObjectWriter::new(self.destination.clone())
             });
@@ -206,7 +212,6 @@ impl BackupWriter {
                 let duration = if is_last { CONTROLLER_TIMEOUT } else { CONFIRMATION_TIMEOUT };
                 Ok(timeout(duration, self.metadata.confirm()).await.is_ok())
             };
-            let is_first_of_two = is_last && round_count == 1;
             let confirm = async { if is_first_of_two { Ok(false) } else { confirm.await } };
             let (mut round, is_metadata_confirmed) = tokio::try_join!(read, confirm)?;
             let is_complete = !round.has_snapshots && !is_first_of_two;
@@ -220,6 +225,14 @@ impl BackupWriter {
             sleep(Duration::from_millis(MAX_DIFFERENCE_MS)).await;
         }
         bail!("the storage nodes dropped unread records during each of {MAX_ROUND_COUNT} snapshots")
+    }
+
+    /// There is no cut at a disputed time.
+    async fn find_time_cut(&self, min_lsns: BTreeMap<Slot, Lsn>) -> Result<(u64, Option<Cut>)> {
+        let dispute_count = self.source.dispute_count.load(Relaxed);
+        let time_ms = *self.source.read_clock().await?.start();
+        let is_undisputed = self.source.dispute_count.load(Relaxed) == dispute_count;
+        Ok((time_ms, is_undisputed.then_some(Cut::Time { time_ms, min_lsns })))
     }
 
     /// Uploads the data, and sets `pending_manifest`.

@@ -100,6 +100,9 @@ pub enum ReadOperation {
     /// `SnapshotChecksum` before `SnapshotEnd`. It may wait for its turn, and starts with an empty `Blocks`.
     /// Needs `SNAPSHOT_BLOCKS_VERSION`.
     ReadSnapshots { targets: Vec<ReadTarget> },
+    /// Like `ProbeLogs`, but the node writes no later record until the connection's next request. If that
+    /// is late, it closes the connection instead of answering. Needs `WRITE_PAUSE_VERSION`.
+    PauseAndProbeLogs { slots: Vec<Slot> },
 }
 
 /// The keys of a slot that its owner has used recently. It is a hint, and says nothing about

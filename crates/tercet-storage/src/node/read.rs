@@ -158,6 +158,7 @@ impl<F: FileSystem> StorageNode<F> {
             }
             ReadOperation::GrantResponses { .. }
             | ReadOperation::ProbeLogs { .. }
+            | ReadOperation::PauseAndProbeLogs { .. }
             | ReadOperation::FollowLog { .. }
             | ReadOperation::ReadRecentLog { .. }
             | ReadOperation::ReadClock
@@ -182,7 +183,9 @@ impl<F: FileSystem> StorageNode<F> {
             }
         };
         let items = match &request.operation {
-            ReadOperation::ProbeLogs { slots } => slots.iter().map(probe_log).collect(),
+            ReadOperation::ProbeLogs { slots } | ReadOperation::PauseAndProbeLogs { slots } => {
+                slots.iter().map(probe_log).collect()
+            }
             ReadOperation::ReadClock => vec![ReadItem::Clock { time_ms: wall_clock_ms }],
             ReadOperation::Echo { payload } => vec![ReadItem::Echo { payload: payload.clone() }],
             _ => return None,

@@ -46,13 +46,23 @@ pub(super) struct AppendState {
     throttle: Mutex<Throttle>,
     /// Signals the end of a hold.
     admissions_changed: watch::Sender<()>,
+    /// No batch starts while a `PauseAndProbeLogs` holds it.
+    pub batch_lock: tokio::sync::Mutex<()>,
 }
 
 impl AppendState {
     pub fn new(config: &StorageConfig) -> Self {
         let throttle = Throttle::new(config.memtable_size.as_u64()).into();
         let (batch_requested, batch_started, reply_queues, admissions_changed) = Default::default();
-        Self { batch_requested, batch_started, reply_queues, throttle, admissions_changed }
+        let batch_lock = tokio::sync::Mutex::new(());
+        Self {
+            batch_requested,
+            batch_started,
+            reply_queues,
+            throttle,
+            admissions_changed,
+            batch_lock,
+        }
     }
 
     /// Must follow every input to the replica that can queue a write, reply or copy request.
@@ -282,8 +292,10 @@ async fn send_messages(
 pub(super) async fn write_batches(server: Arc<Server>, mut writer: BatchWriter<LocalFileSystem>) {
     let (node, state) = (&server.node, &server.append);
     loop {
+        let guard = state.batch_lock.lock().await;
         state.take_request();
         let needs_sync = writer.take_batch(node);
+        drop(guard);
         _ = state.batch_started.send(());
         // Restores the allowance if the backlog has ended.
         server.charge_append(0, read_clock());

@@ -62,6 +62,7 @@ impl Metrics {
             ReadOperation::ReadLog { .. }
             | ReadOperation::ReadLogAndWitnessLog { .. }
             | ReadOperation::FollowLog { .. }
+            | ReadOperation::PauseAndProbeLogs { .. }
             | ReadOperation::ProbeLogs { .. } => self.log_reads.inc(),
         };
     }

@@ -39,6 +39,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_SLOW_READ_COUNT: u64 = 3;
 /// Several readers ask for the same record during a takeover, and it can have hundreds of MiB.
 const MAX_COPIED_PAYLOAD_BYTES: usize = 4 << 20;
+/// A reader that stalls during a `PauseAndProbeLogs` delays commits by this much.
+const MAX_WRITE_PAUSE: Duration = Duration::from_millis(500);
 const MAX_COMMIT_WAIT: Duration = Duration::from_secs(1);
 const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -71,8 +73,12 @@ async fn receive_requests(
 ) -> io::Result<()> {
     let stream_permits = Arc::new(Semaphore::new(MAX_STREAM_COUNT));
     let is_demanded = Arc::new(AtomicBool::new(false));
+    let mut write_pause = None;
     loop {
-        let mut request: ReadRequest = receiver.receive().await?;
+        let mut request: ReadRequest = match write_pause.take() {
+            Some(_guard) => timeout(MAX_WRITE_PAUSE, receiver.receive()).await??,
+            None => receiver.receive().await?,
+        };
         if request.storage_node != server.node.id() {
             // The reader resolves the address again only for a new connection.
             return Err(io::Error::other("the request is for another storage node"));
@@ -87,6 +93,11 @@ async fn receive_requests(
             let response =
                 server.node.read_recent_log(request.request_id, starts, *includes_uncommitted);
             fetch_responses.send(response).await.map_err(io::Error::other)?;
+        } else if let ReadOperation::PauseAndProbeLogs { .. } = request.operation {
+            let permit = fetch_responses.reserve().await.map_err(io::Error::other)?;
+            write_pause = Some(server.append.batch_lock.lock().await);
+            let response = server.node.answer_probe(&request, read_clock(), read_wall_clock_ms());
+            permit.send(response.expect("the request is a probe"));
         } else if request.operation.is_bounded_fetch() {
             let responses = fetch_responses.clone();
             let permit = responses.clone().reserve_owned().await.map_err(io::Error::other)?;

@@ -2,10 +2,14 @@
 
 #![cfg(target_arch = "x86_64")]
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
+use rustix::process::Signal;
+use tercet_log::message::{ReadClass, ReadOperation, ReadRequest, ReadResponse};
+use tercet_net::{NetworkConfig, Service};
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, ShiftedClock, wait_until};
 
 use crate::continuous::{Archiver, assert_counters_equal, increment_counters};
@@ -317,7 +321,11 @@ fn retention_keeps_a_backup_that_has_only_disputed_times() {
 
 /// Backs up while one client writes increasing numbers to the keys in turn. Fails unless the
 /// restored numbers are consecutive, as they are after each write.
-fn check_backup_is_a_prefix(cluster: &Cluster, location: &str) -> Result<(), String> {
+fn check_backup_is_a_prefix(
+    cluster: &mut Cluster,
+    location: &str,
+    signal: Option<Signal>,
+) -> Result<(), String> {
     const KEY_COUNT: usize = 32;
     let format_key = |number: usize| format!("key:{}", number % KEY_COUNT);
     let (mut client, is_stopped) = (cluster.connect(), AtomicBool::new(false));
@@ -325,14 +333,20 @@ fn check_backup_is_a_prefix(cluster: &Cluster, location: &str) -> Result<(), Str
         client.call_until_success(["SET", &format_key(number), &number.to_string()]);
     };
     (0..KEY_COUNT).for_each(&mut write_number);
-    let output = scope(|scope| {
+    scope(|scope| {
         let numbers = (KEY_COUNT..).take_while(|_| !is_stopped.load(Relaxed));
         scope.spawn(|| numbers.for_each(write_number));
-        let output = cluster.build_command(&["backup", location]).output();
+        let result = catch_unwind(AssertUnwindSafe(|| {
+            let Some(signal) = signal else {
+                return drop(cluster.run_command(&["backup", location]));
+            };
+            let archiver = Archiver::spawn(cluster, &["backup", location, "--continuous"], &[]);
+            archiver.send_signal(signal);
+            assert_eq!(archiver.wait_for_exit(cluster).success(), signal == Signal::TERM);
+        }));
         is_stopped.store(true, Relaxed);
-        output.unwrap()
+        result.unwrap_or_else(|panic| resume_unwind(panic));
     });
-    assert!(output.status.success(), "{output:?}");
     cluster.run_command(&["restore", location, "--overwrite"]);
     let mut numbers: [usize; KEY_COUNT] = std::array::from_fn(|index| {
         client.call_until_success(["GET", &format_key(index)]).as_str().unwrap().parse().unwrap()
@@ -342,8 +356,8 @@ fn check_backup_is_a_prefix(cluster: &Cluster, location: &str) -> Result<(), Str
     is_prefix.then_some(()).ok_or(format!("the restored writes have a gap: {numbers:?}"))
 }
 
-#[test]
-fn backup_ends_at_one_time_although_the_clocks_of_compute_nodes_differ() {
+/// Takes the signal that ends each continuous backup, or `None` for a single one.
+fn check_prefixes_with_different_clocks(signals: &[Option<Signal>]) -> Result<(), String> {
     let mut cluster = Cluster::builder().compute_nodes(2).start();
     // Without zone c, no median corrects zone b's timestamps, and 800 ms is too little for a
     // dispute. The error then exceeds a commit's duration on a loaded machine too.
@@ -360,9 +374,47 @@ fn backup_ends_at_one_time_although_the_clocks_of_compute_nodes_differ() {
         let nodes = cluster.connect().call_until_success(["CLUSTER", "NODES"]);
         nodes.as_str().unwrap().lines().filter(|line| line.split(' ').count() > 8).count() == 2
     });
-    // A backup has no gap if the writer stalls for all of the 100 ms before its last round.
-    tercet_testkit::expect_known_failure((0..10).try_for_each(|index| {
+    signals.iter().enumerate().try_for_each(|(index, &signal)| {
         let location = cluster.directory().join(format!("backups-{index}"));
-        check_backup_is_a_prefix(&cluster, &location.display().to_string())
-    }));
+        check_backup_is_a_prefix(&mut cluster, &location.display().to_string(), signal)
+    })
+}
+
+#[test]
+fn backup_ends_at_one_time_although_the_clocks_of_compute_nodes_differ() {
+    let signals = [&[None; 10][..], &[Some(Signal::TERM); 2]].concat();
+    check_prefixes_with_different_clocks(&signals).unwrap();
+}
+
+#[test]
+fn killed_backup_ends_at_one_time_although_the_clocks_of_compute_nodes_differ() {
+    // A backup has no gap if the writer stalls for all of the 100 ms before its last round.
+    let result = check_prefixes_with_different_clocks(&[Some(Signal::KILL); 10]);
+    tercet_testkit::expect_known_failure(result);
+}
+
+#[test]
+fn reader_that_stalls_in_its_pause_delays_writes_only_until_a_timeout() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    let (mut client, runtime) = (cluster.connect(), tokio::runtime::Runtime::new().unwrap());
+    let controllers = cluster.get_addresses(Role::Controller);
+    let config = NetworkConfig { controllers, ..NetworkConfig::default() };
+    let (network, controller) =
+        runtime.block_on(tercet_loader::connect_to_cluster(&config)).unwrap();
+    let mut connections = Vec::new();
+    for (&storage_node, node) in &controller.get_topology().storage_nodes {
+        let operation = ReadOperation::PauseAndProbeLogs { slots: vec![0] };
+        let request =
+            ReadRequest { request_id: 0, storage_node, class: ReadClass::Maintenance, operation };
+        connections.push(runtime.block_on(async {
+            let mut connection = network.connect(&node.address, Service::Read).await.unwrap();
+            connection.send(&request).await.unwrap();
+            connection.receive::<ReadResponse>().await.unwrap();
+            connection
+        }));
+    }
+    client.call_until_success(["SET", "key", "value"]);
+    for mut connection in connections {
+        assert!(runtime.block_on(connection.receive::<ReadResponse>()).is_err());
+    }
 }
