@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Result;
 use tercet_archive::format::get_slot_group;
@@ -12,7 +13,7 @@ use tercet_log::Slot;
 use tercet_net::NetworkConfig;
 use tercet_reader::{Batch, Follower, LogGap, Position, Source};
 use tercet_resp::hash_slot;
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Proxy, Role, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Proxy, Role, expect_known_failure, wait_until};
 use tokio::runtime::Runtime;
 use tokio::time::{Instant, timeout};
 
@@ -176,6 +177,33 @@ fn loss_of_a_delivered_record_is_a_gap() {
     let error = consumer.catch_up().unwrap_err();
     assert!(error.is::<LogGap>(), "{error:#}");
     assert_eq!(consumer.get_string("key").unwrap(), "lost");
+}
+
+#[test]
+fn loss_of_a_delivered_record_is_a_gap_after_its_replacement_has_expired() {
+    let mut cluster = start_cluster_with_short_log();
+    let mut consumer = Consumer::connect(&cluster);
+    call_all(&mut cluster.connect(), &["SET key kept"]);
+    stop_third_replica(&cluster);
+    call_all(&mut cluster.connect(), &["SET key lost"]);
+    consumer.catch_up().unwrap();
+    consumer.follower = None;
+    consumer.positions.retain(|&slot, _| slot == hash_slot(b"key"));
+    // One epoch's first record reuses the LSN of the lost write, and the next one's follows it.
+    recover_from_third_replica(&mut cluster);
+    assert_eq!(cluster.connect().call_until_success(["GET", "key"]), "kept".into());
+    for index in cluster.find_nodes(Role::Storage) {
+        let is_ready = || cluster.node(index).fetch_path("/ready").contains(" 200 ");
+        wait_until("/ready", DEFAULT_TIMEOUT, is_ready);
+    }
+    fill_log(&cluster);
+    cluster.restart(cluster.find_nodes(Role::Compute)[0]);
+    cluster.connect().call_until_success(["GET", "key"]);
+    std::thread::sleep(Duration::from_secs(1));
+    expect_known_failure(match consumer.catch_up() {
+        Ok(()) => Err(format!("the reader goes on with {:?}", consumer.get_string("key"))),
+        Err(error) => error.downcast::<LogGap>().map(drop).map_err(|error| panic!("{error:#}")),
+    });
 }
 
 fn start_cluster_with_short_log() -> Cluster {
