@@ -43,6 +43,6 @@ The refusal of trust is stored in the identity file until every slot is verified
 
 **Rejected.** Starting the recovery for any promise after the last served epoch. A power loss during a replica switch leaves such a promise in a healthy cluster, whose nodes would then wait for an operator.
 
-**Open.** A node that was replaced while it was down has deleted nothing: `replaced_nodes_serve_no_old_value_after_new_epochs`.
+**Limit.** A node that was replaced while it was down has deleted nothing, so [the controllers detect the loss too](copied-controller-file.md).
 
 **Tests.** `keys_survive_new_epochs_before_the_recovery`, `recovered_replica_is_not_trusted_after_another_restart`.

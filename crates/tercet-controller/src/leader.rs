@@ -24,7 +24,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::raft::{CommandBatch, QUORUM_TIMEOUT, Raft, RaftNode, TypeConfig};
+use crate::raft::{CommandBatch, QUORUM_TIMEOUT, Raft, RaftNode, TypeConfig, plan_recovery_start};
 use crate::registration::find_refusal;
 use crate::{Controller, upgrade};
 
@@ -112,10 +112,17 @@ async fn lead_cluster(
     // Once this entry is applied, so are those of all earlier leaders.
     let cluster_id = ClusterId(rand::random_range(1..=u64::MAX));
     let command = LeaderCommand::CreateCluster { cluster_id, hash_seed: rand::random() };
-    write_commands(raft, vec![Command::Leader(command)]).await?;
+    let first_write = write_commands(raft, vec![Command::Leader(command)]);
+    let (result, restored_index) = tokio::join!(first_write, controller.node.read_restored_index());
+    result?;
     let command = upgrade::plan_initial_version(&controller.node.history.borrow().topology);
     if let Some(command) = command {
         write_commands(raft, vec![command]).await?;
+    }
+    let commands = plan_recovery_start(&controller.node.history.borrow().topology, restored_index);
+    if !commands.is_empty() {
+        let results = write_commands(raft, commands).await?;
+        tracing::warn!(?results, "the log is a copy of one controller's; starting a recovery");
     }
 
     let (proposals, receiver) = mpsc::channel(PROPOSAL_QUEUE_CAPACITY);

@@ -18,6 +18,8 @@ use tercet_cluster::ClusterId;
 use tercet_net::{Connection, disk_trust};
 use tokio::time::{Instant, sleep};
 
+use super::database::Provenance;
+use super::restored_log::find_restored_index;
 use super::rpc::PeerRequest;
 use super::volatile_summary::VolatileSummary;
 use super::{Entry, LogId, RaftNode, Vote, compute_member_id};
@@ -40,9 +42,16 @@ pub struct LogSummary {
     pub voters: Vec<String>,
     /// For each of `voters`, the machine on which the peer last saw it take part.
     pub machine_ids: Vec<Option<u64>>,
+    pub provenance: Provenance,
 }
 
 impl LogSummary {
+    /// Whether the member at `address` has been admitted with this file.
+    pub(super) fn is_own_log(&self, address: &str) -> bool {
+        self.vote.is_some()
+            && self.provenance.member_id.is_none_or(|id| id == compute_member_id(address))
+    }
+
     fn find_machine_id(&self, address: &str) -> Option<u64> {
         *self.machine_ids.get(self.voters.iter().position(|voter| voter == address)?)?
     }
@@ -131,6 +140,11 @@ pub async fn wait_for_admission(node: &RaftNode) -> Option<LogId> {
     // A disk that may have lost entries must not count as intact after another restart.
     let lost_log_id = last_log_id
         .filter(|_| local.vote.is_none() || (!is_disk_current && last_log_id > local.last_log_id));
+    let peer_logs = Vec::from_iter(addresses.iter().map(String::as_str).zip(&peers));
+    let is_copy = local.vote.is_some() && !local.is_own_log(&node.address) && !has_current_summary;
+    let restored_index = find_restored_index(&local, is_copy, &peer_logs);
+    let member_id = Some(compute_member_id(&node.address));
+    node.store.save_provenance(Provenance { member_id, restored_index }).await;
     node.store.record_admission(Vote { leader_id, committed: false }, lost_log_id).await;
     node.store.copy_summaries_to(volatile_summary);
     node.store.flush_writes().await;

@@ -38,16 +38,27 @@ pub struct HardState {
     pub lost_log_id: Option<LogId>,
 }
 
+/// Tells a member's own file from a copy of another member's. Files of earlier releases lack it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Provenance {
+    /// The member that was last admitted with this file.
+    pub member_id: Option<u64>,
+    /// The last index of a log that has replaced those of a quorum, so that it may lack committed entries.
+    pub restored_index: Option<u64>,
+}
+
 /// Everything in the file. It is small, so all reads use a copy in memory.
 #[derive(Default)]
 pub struct Contents {
     pub hard_state: HardState,
+    pub provenance: Provenance,
     pub entries: BTreeMap<u64, Entry>,
     pub snapshot: Option<(SnapshotMeta, SnapshotData)>,
 }
 
 pub enum Write {
     HardState(HardState),
+    Provenance(Provenance),
     Append(Vec<Entry>),
     RemoveEntries(std::ops::RangeInclusive<u64>),
     Snapshot(SnapshotMeta, SnapshotData),
@@ -158,6 +169,9 @@ fn load_contents(database: &Database) -> anyhow::Result<Contents> {
         if let Some(bytes) = state.get("hard_state")? {
             contents.hard_state = postcard::from_bytes(bytes.value())?;
         }
+        if let Some(bytes) = state.get("provenance")? {
+            contents.provenance = postcard::from_bytes(bytes.value())?;
+        }
         if let Some(bytes) = state.get("snapshot")? {
             contents.snapshot = Some(postcard::from_bytes(bytes.value())?);
         }
@@ -211,6 +225,9 @@ fn commit_writes(database: &Database, writes: impl Iterator<Item = Write>) -> an
             match write {
                 Write::HardState(hard_state) => {
                     state.insert("hard_state", &*postcard::to_stdvec(&hard_state)?)?;
+                }
+                Write::Provenance(provenance) => {
+                    state.insert("provenance", &*postcard::to_stdvec(&provenance)?)?;
                 }
                 Write::Append(entries) => {
                     for entry in entries {

@@ -4,7 +4,7 @@ use openraft::raft::{SnapshotResponse, StreamAppendResult, TransferLeaderRespons
 use tercet_golden::Golden;
 
 use super::admission::LogSummary;
-use super::database::{FORMAT, HardState};
+use super::database::{FORMAT, HardState, Provenance};
 use super::{Entry, PeerHealth, PeerRequest, SnapshotData, SnapshotMeta, TypeConfig};
 
 #[test]
@@ -18,6 +18,7 @@ fn golden_raft() {
         .add_message::<SnapshotResponse<TypeConfig>>("snapshot response")
         .add_message::<TransferLeaderResponse<TypeConfig>>("transfer response")
         .add_stored::<HardState>("hard state")
+        .add_stored::<Provenance>("provenance")
         .add_stored::<Entry>("entry")
         .add_stored::<(SnapshotMeta, SnapshotData)>("snapshot")
         .add_bytes("format", FORMAT.as_bytes())

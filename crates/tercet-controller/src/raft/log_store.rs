@@ -14,7 +14,7 @@ use tercet_cluster::{ClusterId, Command, LeaderCommand};
 use tokio::sync::oneshot;
 
 use super::admission::LogSummary;
-use super::database::{Contents, DatabaseWriter, HardState, Write};
+use super::database::{Contents, DatabaseWriter, HardState, Provenance, Write};
 use super::volatile_summary::VolatileSummary;
 use super::{Entry, LogId, Snapshot, TypeConfig, Vote, count_metadata_bytes};
 
@@ -74,6 +74,7 @@ impl LogStore {
             vote,
             last_log_id: contents.get_last_log_id().max(snapshot_log_id).max(lost_log_id),
             cluster_id: contents.find_cluster_id().unwrap_or_default(),
+            provenance: contents.provenance,
             ..LogSummary::default()
         }
     }
@@ -123,6 +124,11 @@ impl LogStore {
             state.lost_log_id = state.lost_log_id.take().max(lost_log_id);
         });
         self.persist_writes(vec![write]).await;
+    }
+
+    pub async fn save_provenance(&self, provenance: Provenance) {
+        self.contents.lock().provenance = provenance;
+        self.persist_writes(vec![Write::Provenance(provenance)]).await;
     }
 
     pub fn append_entries(&self, entries: Vec<Entry>, on_durable: impl FnOnce() + Send + 'static) {

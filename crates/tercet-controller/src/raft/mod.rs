@@ -12,6 +12,7 @@ mod log_store;
 mod machine_ids;
 mod membership;
 mod peers;
+mod restored_log;
 mod rpc;
 mod state_machine;
 #[cfg(test)]
@@ -41,6 +42,7 @@ use tokio::time::Instant;
 use self::election::LeaderContact;
 use self::log_store::LogStore;
 use self::peers::{PeerHealth, PeerSample};
+pub use self::restored_log::plan_recovery_start;
 use self::rpc::{ConnectionPool, PeerClientFactory, PeerRequest};
 use self::state_machine::StateMachine;
 pub use self::state_machine::TopologyHistory;

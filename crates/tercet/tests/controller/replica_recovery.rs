@@ -21,29 +21,50 @@ fn increment_keys(cluster: &Cluster, expected: i64) {
     }
 }
 
+/// The old file with which each controller restarts.
+#[derive(Clone, Copy, PartialEq)]
+enum FileSource {
+    Survivor,
+    /// Only the storage nodes can then detect the loss.
+    OwnBackup,
+}
+
 /// Returns a cluster in which only the controllers run, which have lost `change`, and its first
 /// storage nodes. The keys had the value 1 before the change, and have 2.
-fn lose_change<T>(change: impl FnOnce(&mut Cluster) -> T) -> (Cluster, Vec<NodeIndex>, T) {
+fn lose_change<T>(
+    source: FileSource,
+    change: impl FnOnce(&mut Cluster) -> T,
+) -> (Cluster, Vec<NodeIndex>, T) {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
     increment_keys(&cluster, 1);
     let (controllers, old_nodes) = (find_controllers(&cluster), cluster.find_nodes(Role::Storage));
     // The leader has every committed change.
     cluster.kill(controllers[0]);
-    let old_contents = fs::read(get_database_path(&cluster, controllers[0])).unwrap();
+    let old_files = controllers.map(|controller| {
+        let source = if source == FileSource::Survivor { controllers[0] } else { controller };
+        if source != controllers[0] {
+            cluster.kill(source);
+        }
+        let contents = fs::read(get_database_path(&cluster, source)).unwrap();
+        (controller, contents)
+    });
+    if source == FileSource::OwnBackup {
+        controllers.into_iter().for_each(|controller| cluster.restart(controller));
+    }
     let result = change(&mut cluster);
     increment_keys(&cluster, 2);
     let other_nodes = (0..cluster.nodes().len()).filter(|&node| cluster.node(node).is_running());
     cluster.kill_nodes(&Vec::from_iter(other_nodes));
-    for controller in controllers {
-        fs::write(get_database_path(&cluster, controller), &old_contents).unwrap();
+    for (controller, contents) in old_files {
+        fs::write(get_database_path(&cluster, controller), contents).unwrap();
         cluster.restart(controller);
     }
     (cluster, old_nodes, result)
 }
 
 /// Also returns the added storage nodes.
-fn lose_scale_out() -> (Cluster, Vec<NodeIndex>, [NodeIndex; 3]) {
-    lose_change(|cluster| {
+fn lose_scale_out(source: FileSource) -> (Cluster, Vec<NodeIndex>, [NodeIndex; 3]) {
+    lose_change(source, |cluster| {
         let new_nodes = ["a", "b", "c"].map(|zone| cluster.add_node(Role::Storage, zone));
         wait_for_status(cluster, "half of the slots have moved", |status| {
             status.is_serving
@@ -73,7 +94,7 @@ fn wait_until_recovering(cluster: &Cluster) {
 
 #[test]
 fn keys_survive_a_topology_from_before_their_replicas_moved() {
-    let (mut cluster, old_nodes, new_nodes) = lose_scale_out();
+    let (mut cluster, old_nodes, new_nodes) = lose_scale_out(FileSource::OwnBackup);
     for &node in new_nodes.iter().chain(&old_nodes) {
         cluster.accept_data_loss(node);
     }
@@ -99,7 +120,7 @@ fn keys_survive_a_topology_from_before_their_replicas_moved() {
 
 /// The first old node takes the place of the first new one, whose records it lacks.
 fn recover_without_one_storage_node() -> (Cluster, Vec<NodeIndex>, [NodeIndex; 3]) {
-    let (mut cluster, old_nodes, new_nodes) = lose_scale_out();
+    let (mut cluster, old_nodes, new_nodes) = lose_scale_out(FileSource::Survivor);
     let arguments = ["recover-replicas", "--storage-node-count=5", "--controller-timeout=60s"];
     let mut command = cluster.build_command(&arguments).spawn().unwrap();
     wait_until_recovering(&cluster);
@@ -143,7 +164,7 @@ fn recovered_replica_is_not_trusted_after_another_restart() {
 
 #[test]
 fn keys_survive_new_epochs_before_the_recovery() {
-    let (mut cluster, old_nodes, new_nodes) = lose_scale_out();
+    let (mut cluster, old_nodes, new_nodes) = lose_scale_out(FileSource::OwnBackup);
     let compute_node = cluster.find_nodes(Role::Compute)[0];
     pass_lost_epochs(&mut cluster);
     new_nodes.iter().for_each(|&node| cluster.restart(node));
@@ -171,7 +192,7 @@ fn keys_survive_new_epochs_before_the_recovery() {
 
 #[test]
 fn replaced_nodes_serve_no_old_value_after_new_epochs() {
-    let (mut cluster, old_nodes, ()) = lose_change(|cluster| {
+    let (mut cluster, old_nodes, ()) = lose_change(FileSource::Survivor, |cluster| {
         for node in cluster.find_nodes(Role::Storage)[..2].to_vec() {
             let (address, zone) =
                 (cluster.node(node).address.clone(), cluster.node(node).zone.clone());
@@ -193,10 +214,22 @@ fn replaced_nodes_serve_no_old_value_after_new_epochs() {
     let status = wait_for_status(&cluster, "the nodes serve or wait", |status| {
         status.is_serving || status.problems.iter().any(|text| text.contains("recover-replicas"))
     });
-    let has_old_value =
-        status.is_serving && cluster.connect().call_until_success(["GET", "key:0"]) == "1".into();
-    let outcome = (!has_old_value).then_some(());
-    tercet_testkit::expect_known_failure(outcome.ok_or("the old value is served".into()));
+    assert!(!status.is_serving, "{status:?}");
+    wait_until("the replaced nodes wait", DEFAULT_TIMEOUT, || {
+        old_nodes[..2].iter().all(|&node| cluster.read_log(node).contains("recover-replicas"))
+    });
+
+    cluster.find_nodes(Role::Storage)[2..].iter().for_each(|&node| cluster.restart(node));
+    cluster.run_command(&[
+        "recover-replicas",
+        "--storage-node-count=5",
+        "--controller-timeout=60s",
+    ]);
+    increment_keys(&cluster, 3);
+    // A later leader starts no second recovery.
+    cluster.find_nodes(Role::Controller).into_iter().for_each(|node| cluster.restart(node));
+    let status = wait_for_status(&cluster, "a controller leads", |_| true);
+    assert!(!status.problems.iter().any(|text| text.contains("recover-replicas")), "{status:?}");
 }
 
 #[test]
