@@ -1,5 +1,7 @@
 //! The subcommands of STANDBY that use a slot's marker key. They are the only writes that a standby accepts.
 
+use std::collections::BTreeMap;
+
 use tercet_data::effect::{Effect, EffectClass, Opcode, decode_effects};
 use tercet_data::{AccessError, ExpiryUpdate, Residency, SlotTable};
 use tercet_resp::{format_export_marker_key, hash_slot};
@@ -9,6 +11,9 @@ use crate::{CommandError, CommandResult, Context, Requirement};
 const MARKER_INDEX: usize = 2;
 const EFFECTS_INDEX: usize = 6;
 const PARTS_INDEX: usize = 7;
+/// A member is set without its old value. The fetch of any member starts the key's load, or else makes the partial
+/// key evictable, which a fetch of its metadata does not.
+const ANY_MEMBER: &[u8] = b"*";
 /// For decoding, applying and logging each byte.
 const EFFECT_BYTE_COST: usize = 8;
 
@@ -54,13 +59,20 @@ pub(crate) fn execute_get(context: &mut Context, arguments: &[&[u8]]) -> Command
 }
 
 /// Returns the concatenated elements of the list `parts_key`, once the keys that they change are resident.
-fn join_parts(context: &mut Context, parts_key: &[u8]) -> CommandResult<Vec<u8>> {
+fn join_parts(
+    context: &mut Context,
+    parts_key: &[u8],
+    named_keys: &[&[u8]],
+) -> CommandResult<Vec<u8>> {
     let parts = context.transaction.get_list(parts_key)?.ok_or("the parts do not exist")?;
     let effects = Vec::from_iter(parts.iter()).concat();
     let table = context.transaction.table();
-    visit_changed_keys(&effects, |key, _| {
-        if table.get_residency(key) != Residency::Resident {
-            context.missed_keys.push(key.to_vec());
+    visit_changed_keys(&effects, |key, requirement| {
+        match (table.get_residency(key), requirement) {
+            (Residency::Resident, _) => {}
+            (Residency::Partial, Requirement::Metadata | Requirement::Member(ANY_MEMBER))
+                if named_keys.contains(&key) => {}
+            _ => context.missed_keys.push(key.to_vec()),
         }
     });
     if context.missed_keys.is_empty() { Ok(effects) } else { Err(CommandError::NotResident) }
@@ -70,7 +82,7 @@ fn join_parts(context: &mut Context, parts_key: &[u8]) -> CommandResult<Vec<u8>>
 /// value afterwards. If an effect does not fit its key, that is the old value after `!`.
 ///
 /// Effects that exceed a request are first pushed to a list in parts. The last call names that list in place of
-/// effects, and deletes it.
+/// effects, and deletes it. It can also name collections that they change, which then need not be loaded whole.
 pub(crate) fn execute_apply(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let &[_, _, key, role_id, expected, new, effects, ref rest @ ..] = arguments else {
         return Err(CommandError::Syntax);
@@ -80,7 +92,9 @@ pub(crate) fn execute_apply(context: &mut Context, arguments: &[&[u8]]) -> Comma
     let slot = hash_slot(key);
     let parts_key = match *rest {
         [] => None,
-        [parts_key] if effects.is_empty() && hash_slot(parts_key) == slot => Some(parts_key),
+        [parts_key, ..] if effects.is_empty() && rest.iter().all(|key| hash_slot(key) == slot) => {
+            Some(parts_key)
+        }
         _ => return Err(CommandError::Syntax),
     };
     let current = context.transaction.get_string(key)?.unwrap_or_default();
@@ -88,13 +102,22 @@ pub(crate) fn execute_apply(context: &mut Context, arguments: &[&[u8]]) -> Comma
         context.reply.write_bulk(current);
         return Ok(());
     }
-    let joined_effects = parts_key.map(|key| join_parts(context, key)).transpose()?;
+    let joined_effects = parts_key.map(|key| join_parts(context, key, &rest[1..])).transpose()?;
     let effects = joined_effects.as_deref().unwrap_or(effects);
+    let mut removals = BTreeMap::<_, Vec<_>>::new();
     for effect in decode_effects(effects) {
         let effect = effect.map_err(|error| error.to_string())?;
         if effect.class() != EffectClass::Clear && hash_slot(effect.key) != slot {
             return Err(CommandError::CrossSlot);
         }
+        if effect.opcode == Opcode::RemoveMember
+            && context.transaction.table().get_residency(effect.key) == Residency::Partial
+        {
+            removals.entry(effect.key).or_default().extend(effect.member);
+        }
+    }
+    for (key, members) in removals {
+        context.transaction.check_removal(key, &members)?;
     }
     if let Some(parts_key) = parts_key {
         context.transaction.delete(parts_key)?;
@@ -109,17 +132,28 @@ pub(crate) fn execute_apply(context: &mut Context, arguments: &[&[u8]]) -> Comma
 }
 
 fn visit_changed_keys<'a>(effects: &'a [u8], mut visit: impl FnMut(&'a [u8], Requirement<'a>)) {
-    let mut previous_key = None;
+    let (mut previous_need, mut replaced_key) = (None, None);
     for effect in decode_effects(effects).flatten() {
-        let is_same_key = previous_key.replace(effect.key) == Some(effect.key);
-        match effect.class() {
-            EffectClass::Clear => return,
-            _ if effect.opcode == Opcode::Delete => visit(effect.key, Requirement::Metadata),
-            EffectClass::Replacement => {}
-            _ if is_same_key => {}
-            EffectClass::MemberUpdate | EffectClass::Delta => {
-                visit(effect.key, Requirement::WholeKey)
+        // A collection can exceed the node's memory, as on the source.
+        let requirement = match (effect.class(), effect.opcode, effect.member) {
+            (EffectClass::Clear, ..) => return,
+            (_, Opcode::Delete, _) => Requirement::Metadata,
+            (EffectClass::Replacement, ..) => {
+                replaced_key = Some(effect.key);
+                continue;
             }
+            _ if replaced_key == Some(effect.key) => continue,
+            (_, Opcode::RemoveMember, Some(member)) => Requirement::Member(member),
+            (.., Some(_)) if matches!(previous_need, Some((key, Requirement::Member(_))) if key == effect.key) =>
+            {
+                continue;
+            }
+            (.., Some(_)) => Requirement::Member(ANY_MEMBER),
+            (_, Opcode::SetDeadline, _) => Requirement::Metadata,
+            _ => Requirement::WholeKey,
+        };
+        if previous_need.replace((effect.key, requirement)) != Some((effect.key, requirement)) {
+            visit(effect.key, requirement);
         }
     }
 }
@@ -129,8 +163,9 @@ pub(crate) fn visit_requirements<'a>(
     mut visit: impl FnMut(&'a [u8], Requirement<'a>),
 ) {
     visit(arguments[MARKER_INDEX], Requirement::WholeKey);
-    if let Some(parts_key) = arguments.get(PARTS_INDEX) {
+    if let [parts_key, named_keys @ ..] = &arguments[PARTS_INDEX..] {
         visit(parts_key, Requirement::WholeKey);
+        named_keys.iter().for_each(|key| visit(key, Requirement::Member(ANY_MEMBER)));
     }
     visit_changed_keys(arguments[EFFECTS_INDEX], visit);
 }

@@ -1,15 +1,16 @@
 //! Repeats the effects of another cluster, whose keys have other hashes.
 
-use super::Transaction;
 use super::key_writer::KeyWriter;
-use crate::Residency;
+use super::{ExpiryUpdate, Transaction};
 use crate::effect::apply::{apply_effect, update_entry};
-use crate::effect::{Effect, EffectClass, EffectError, decode_effects};
+use crate::effect::{Change, Effect, EffectClass, EffectError, decode_effects};
 use crate::table::versions::Undo;
+use crate::{Residency, ValueType};
 
 impl Transaction<'_> {
-    /// Nothing expires. A key that gets a member update or a delta must be resident. After an error some of the
-    /// effects are applied and logged, and the key of the failed one may be deleted.
+    /// Nothing expires. A key that gets a delta other than a deadline must be resident. A partial key suffices for
+    /// the other updates, if the members that they remove are resident and have passed [`Self::check_removal`].
+    /// After an error some of the effects are applied and logged, and the key of the failed one may be deleted.
     pub fn apply_foreign_effects(&mut self, effects: &[u8]) -> Result<(), EffectError> {
         let mut effects = decode_effects(effects).peekable();
         while let Some(first) = effects.next().transpose()? {
@@ -37,6 +38,36 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    /// A new value of a member takes precedence over the stored one, so that need not be fetched.
+    fn update_partial_key(&mut self, effect: Effect) -> Option<()> {
+        let key = effect.key;
+        match effect.decode_change().ok()? {
+            Change::SetDeadline(deadline_ms) => {
+                let lookup = self.find_key(key);
+                let value_type = self.get_entry(lookup)?.value_type();
+                KeyWriter::new(self.borrow_context(), lookup, value_type).set_deadline(deadline_ms);
+            }
+            Change::SetField { name, value, deadline_ms } => {
+                let expiry = deadline_ms.map_or(ExpiryUpdate::Clear, ExpiryUpdate::At);
+                self.write_hash(key).ok()?.insert_with_expiry(name, value, expiry);
+            }
+            Change::AddMember(member) => _ = self.write_set(key).ok()?.insert(member),
+            Change::SetScore { member, score } if !score.is_nan() => {
+                self.write_sorted_set(key).ok()?.insert(member, score);
+            }
+            Change::RemoveMember(member) if self.table.is_member_resident(key, member) => {
+                self.check_removal(key, &[member]).ok()?;
+                match self.table.get_value_type(key)? {
+                    ValueType::Hash => self.write_hash(key).ok()?.remove(member),
+                    ValueType::Set => self.write_set(key).ok()?.remove(member),
+                    _ => self.write_sorted_set(key).ok()?.remove(member),
+                };
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
     fn apply_updates<'e>(
         &mut self,
         first: Effect,
@@ -44,6 +75,10 @@ impl Transaction<'_> {
     ) -> Result<(), EffectError> {
         let lookup = self.find_key(first.key);
         let residency = self.table.get_residency_at(lookup.key_hash, lookup.key, lookup.position);
+        if residency == Residency::Partial {
+            return updates
+                .try_for_each(|effect| self.update_partial_key(effect).ok_or(effect.to_error()));
+        }
         let entry = self.get_entry(lookup).filter(|_| residency == Residency::Resident);
         let value_type = entry.ok_or(first.to_error())?.value_type();
         let mut writer = KeyWriter::new(self.borrow_context(), lookup, value_type);

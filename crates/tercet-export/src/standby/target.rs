@@ -69,18 +69,35 @@ impl Target {
 
     /// Returns the last reply of each pipeline, as text. After a retry, its earlier calls have found a later marker.
     pub async fn execute_calls(&self, pipelines: &[Pipeline]) -> Result<Vec<String>> {
-        let mut retry = Retry::default();
+        let (mut retry, mut texts) = (Retry::default(), vec![String::new(); pipelines.len()]);
+        let (mut repeated, mut indexes) = (None::<Vec<_>>, Vec::from_iter(0..texts.len()));
         loop {
+            let pipelines = repeated.as_deref().unwrap_or(pipelines);
             let replies = self
                 .client
                 .execute_pipelines(pipelines)
                 .await
                 .context("cannot write to the standby")?;
-            let Some(error) = replies.iter().flatten().find_map(Value::as_error) else {
-                let get_last = |replies: &Vec<Value>| {
-                    replies.last().and_then(Value::as_str).unwrap_or_default().to_owned()
+            // A repeated call changes nothing, but fetches its keys, which could keep a full node full.
+            let (mut remainders, mut remaining_indexes) = (Vec::new(), Vec::new());
+            for ((pipeline, index), replies) in pipelines.iter().zip(indexes).zip(&replies) {
+                let Some(start) = replies.iter().position(|reply| reply.as_error().is_some())
+                else {
+                    texts[index] =
+                        replies.last().and_then(Value::as_str).unwrap_or_default().to_owned();
+                    continue;
                 };
-                return Ok(replies.iter().map(get_last).collect());
+                let mut remainder = Pipeline::new(pipeline.slot);
+                pipeline
+                    .iter_requests()
+                    .skip(start)
+                    .for_each(|request| remainder.add_request(request));
+                remainders.push(remainder);
+                remaining_indexes.push(index);
+            }
+            (repeated, indexes) = (Some(remainders), remaining_indexes);
+            let Some(error) = replies.iter().flatten().find_map(Value::as_error) else {
+                return Ok(texts);
             };
             if !error.starts_with("NOTSTANDBY") && !error.starts_with("OOM") {
                 bail!("the standby has refused a request: {error}");

@@ -1,6 +1,6 @@
 //! Writes snapshots and records to the standby, and keeps track of what each of its slots holds.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -24,6 +24,8 @@ use crate::parallel::write_by_slot;
 const CALL_BYTES: usize = 1 << 20;
 /// It also ends before a record that would exceed this many keys, since all of them must be in memory at once.
 const CALL_KEY_COUNT: usize = 8;
+/// The same for removed members. For over 1,024 a node loads the whole collection, which can exceed its memory.
+const CALL_REMOVAL_COUNT: usize = 256;
 /// Larger effects are sent in parts. A node with 256 MB of memory accepts such a request.
 const MAX_CALL_BYTES: usize = PART_BYTES + (64 << 10);
 /// The standby holds several copies of a record while it applies it. The slot of a larger record is copied instead.
@@ -59,6 +61,7 @@ struct Calls {
     effects: Vec<u8>,
     position: Option<Position>,
     key_hashes: HashSet<u64>,
+    removal_count: usize,
     awaits_snapshot: bool,
 }
 
@@ -88,13 +91,19 @@ impl Calls {
             encoder.push_elements(End::Back, [part]);
             self.add_request(target, Marker { part_count: index + 1, ..self.marker }, &[&push]);
         }
-        self.add_request(target, marker, &[b"", key.as_bytes()]);
+        let updates = decode_effects(effects).flatten().filter(|effect| effect.member.is_some());
+        let collections = BTreeSet::from_iter(updates.map(|effect| effect.key));
+        let operands = [&b""[..], key.as_bytes()]
+            .into_iter()
+            .chain(collections.into_iter().take(CALL_KEY_COUNT));
+        self.add_request(target, marker, &Vec::from_iter(operands));
     }
 
     fn finish_records(&mut self, target: &Target) {
         if let Some(position) = self.position.take() {
             let effects = std::mem::take(&mut self.effects);
             self.key_hashes.clear();
+            self.removal_count = 0;
             self.add_call(
                 target,
                 Marker { contents: Contents::At(position), ..self.marker },
@@ -153,6 +162,7 @@ impl Writer {
             effects: Vec::new(),
             position: None,
             key_hashes: HashSet::new(),
+            removal_count: 0,
             awaits_snapshot,
         }
     }
@@ -272,7 +282,14 @@ impl StandbySink {
         let mut new_hashes = hashes.filter(|hash| !calls.key_hashes.contains(hash));
         let has_excess_keys =
             new_hashes.nth(CALL_KEY_COUNT.saturating_sub(calls.key_hashes.len())).is_some();
-        if has_excess_keys || calls.effects.len() + effects.len() > MAX_CALL_BYTES {
+        let removals = decode_effects(&effects)
+            .flatten()
+            .filter(|effect| effect.opcode == Opcode::RemoveMember);
+        let removal_count = removals.count();
+        if has_excess_keys
+            || calls.removal_count + removal_count > CALL_REMOVAL_COUNT
+            || calls.effects.len() + effects.len() > MAX_CALL_BYTES
+        {
             calls.finish_records(&writer.target);
         }
         for effect in decode_effects(&effects) {
@@ -285,6 +302,7 @@ impl StandbySink {
             }
         }
         calls.position = Some(position);
+        calls.removal_count += removal_count;
         if calls.effects.len() >= CALL_BYTES {
             calls.finish_records(&writer.target);
         }

@@ -1,6 +1,6 @@
 //! Values and writes that exceed the standby's limit on a request.
 
-use tercet_testkit::{Cluster, ClusterClient};
+use tercet_testkit::{Cluster, ClusterClient, Role};
 
 use crate::data_set::*;
 use crate::standby::*;
@@ -77,4 +77,42 @@ fn backlog_is_applied_a_few_keys_at_a_time() {
         .map(|entry| entry.as_array().unwrap()[3].as_array().unwrap());
     let call_count = entries.filter(|words| words.get(2) == Some(&marker_key)).count();
     assert!(call_count >= 100, "{call_count} calls");
+}
+
+#[test]
+fn collections_are_updated_without_being_loaded() {
+    let source = Cluster::builder().compute_nodes(1).start();
+    let mut standby = Cluster::builder().compute_nodes(1).env("TERCET_MAX_MEMORY", "2MiB").start();
+    let (mut client, padding) = (source.connect(), "x".repeat(20_000));
+    let mut write_members = |indexes: std::ops::Range<usize>, value: &str| {
+        for member in indexes.map(|index| format!("{index}{padding}")) {
+            client.call_until_success(["HSET", "{a}hash", &member, value]);
+            client.call_until_success(["SADD", "{a}set", &member]);
+            client.call_until_success(["ZADD", "{a}scores", value, &member]);
+        }
+    };
+    write_members(0..400, "1");
+    source.connect().call_until_success(["HSET", "{a}hash", "large", &"x".repeat(ELEMENT_BYTES)]);
+    let mut exporter = start_export(&source, &standby, &[]);
+    exporter.stop();
+    write_members(390..410, "2");
+    for member in [0, 1, 395, 405].map(|index| format!("{index}{padding}")) {
+        for [command, key] in [["HDEL", "{a}hash"], ["SREM", "{a}set"], ["ZREM", "{a}scores"]] {
+            client.call_until_success([command, key, &member]);
+        }
+    }
+
+    call_all(&mut client, &["EXPIRE {a}set 9000", "SET {a}written 1"]);
+
+    let node = standby.find_nodes(Role::Compute)[0];
+    standby.restart(node);
+    let count_loads = || standby.read_log(node).matches("loaded a large key").count();
+    let old_count = count_loads();
+
+    exporter.restart();
+    wait_for_reply(&mut standby.connect(), "GET {a}written", "1");
+
+    assert_eq!(count_loads(), old_count);
+    wait_for_equal_keys(&source, &standby);
+    assert!(!exporter.read_log().contains("again"), "{}", exporter.read_log());
 }
