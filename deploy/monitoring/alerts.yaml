@@ -16,6 +16,12 @@ groups:
         annotations:
           summary: "No controller leads, so takeovers wait"
           runbook: docs/runbook.md#no-controller-leads
+      - alert: TercetReplicaRecoveryPending
+        expr: tercet_controller_replica_recovery_pending == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The controllers have lost changes, so no storage node can start before tercet recover-replicas"
+          runbook: docs/runbook.md#slots-are-unavailable
       - alert: TercetMovesFrozen
         expr: tercet_controller_moves_frozen == 1
         for: 24h

@@ -74,6 +74,9 @@ pub struct ClusterStatus {
     /// A sentence that says why a standby or a demoted cluster refuses clients' writes.
     #[serde(default)]
     pub write_refusal: Option<String>,
+    /// A storage node that starts waits for `tercet recover-replicas`.
+    #[serde(default)]
+    pub is_recovering_replicas: bool,
 }
 
 impl ClusterStatus {
@@ -120,6 +123,7 @@ impl ClusterStatus {
     /// Whether the restart of any one node would leave every slot served from memory, and interrupt no move.
     pub fn is_restart_safe(&self) -> bool {
         self.is_stable
+            && !self.is_recovering_replicas
             && self.cold_large_key_count + self.awaited_hot_key_count == 0
             && self.slot_counts.under_replicated == 0
             && self.controllers.iter().all(ControllerStatus::is_current)

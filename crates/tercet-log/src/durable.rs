@@ -10,7 +10,7 @@ use crate::{Epoch, EpochHistory, Incarnation, Lsn, NodeId, Record, RecordKind, S
 /// issued, so a crash keeps a prefix of them.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum LogWrite {
-    /// Raises the slot's promise.
+    /// Raises the slot's promise, or revokes it by repeating its epoch.
     Fence { slot: Slot, epoch: Epoch, incarnation: Incarnation },
     /// Removes the records after `last_lsn`, none of which is committed.
     Truncate { slot: Slot, last_lsn: Lsn },

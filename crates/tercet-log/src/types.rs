@@ -54,6 +54,13 @@ define_identifier! {
     Incarnation(u64)
 }
 
+impl Incarnation {
+    /// In a promise: no process may use the epoch, and the node is or was only a learner.
+    pub const NONE: Self = Self(0);
+    /// In a promise: no process may use the epoch, and the node has left the replica set.
+    pub const DEPARTED: Self = Self(u64::MAX);
+}
+
 define_identifier! {
     /// A physical machine: a hash of the `--host` of its nodes.
     HostId(u64)

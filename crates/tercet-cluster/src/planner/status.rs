@@ -35,6 +35,7 @@ impl Planner {
             has_read_replicas: topology.has_read_replicas(),
             write_refusal: StandbyRole::find(topology)
                 .and_then(StandbyRole::describe_write_refusal),
+            is_recovering_replicas: topology.is_recovering_replicas(),
             leader_address,
             controllers,
             ..Default::default()
@@ -71,7 +72,7 @@ impl Planner {
         {
             status.problems.push(format!("The cluster has not assigned its slots yet: {reason}."));
         }
-        if topology.is_recovering_replicas() {
+        if status.is_recovering_replicas {
             let problem = "The controllers have lost changes. Starting storage nodes wait for \
                            `tercet recover-replicas`.";
             status.problems.push(problem.to_owned());

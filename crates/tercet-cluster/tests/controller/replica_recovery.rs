@@ -55,3 +55,11 @@ fn selects_last_member_of_each_zone_once_two_zones_have_each_slot() {
     execute_command(&mut state, command);
     assert_eq!(*state.topology(), expected, "a late command ended the next recovery");
 }
+
+#[test]
+fn restart_is_not_safe_during_a_recovery() {
+    let mut cluster = MockCluster::start(3, 3);
+    assert!(cluster.get_status().is_restart_safe());
+    set_metadata(&mut cluster.state, REPLICA_RECOVERY_KEY.to_owned(), 1, Bytes::new());
+    assert!(!cluster.get_status().is_restart_safe());
+}

@@ -87,6 +87,11 @@ fn encode_status(status: &ClusterStatus, encoder: &mut DescriptorEncoder) -> fmt
         ),
         ("moves_frozen", "1 after tercet freeze-moves", status.are_moves_frozen.into()),
         (
+            "replica_recovery_pending",
+            "1 while starting storage nodes wait for tercet recover-replicas",
+            status.is_recovering_replicas.into(),
+        ),
+        (
             "cold_large_keys",
             "Large keys that successors have yet to load",
             status.cold_large_key_count,

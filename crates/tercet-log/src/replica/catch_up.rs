@@ -357,7 +357,9 @@ impl Replica {
             ReadItem::LogEnd { slot, commit_lsn } if copy.slots.contains(&slot) => {
                 let state = self.slots.get_mut(slot).expect("a requested slot is hosted");
                 let is_following = !state.is_member() && state.log.last_lsn >= commit_lsn;
-                state.catch_up.is_learner_ready |= is_following;
+                if is_following {
+                    state.catch_up.ready_lsn.get_or_insert(commit_lsn.max(1));
+                }
                 state.catch_up.has_initial_copy |= is_following;
                 if copy.kind == CopyKind::Committed {
                     state.catch_up.last_committed_lsn = Some(state.log.last_lsn);

@@ -60,7 +60,7 @@ pub struct ReplicaStatus {
     /// Those of the corrupt slots that are only disputed, so that no copy is pending.
     pub disputed_slot_count: u32,
     pub held_bytes: usize,
-    /// Learner slots that have reached a member's commit LSN.
+    /// Learner slots that have reached a member's commit LSN on disk.
     pub ready_learner_slots: Vec<SlotRange>,
 }
 
@@ -84,15 +84,17 @@ impl Replica {
         };
         let mut removed_slots = Vec::new();
         self.has_postponed_removal = false;
-        for state in self.slots.iter().filter(|state| !is_hosted(state.slot)) {
+        for state in self.slots.iter_mut().filter(|state| !is_hosted(state.slot)) {
             let index = self.unclaimed_ranges.partition_point(|range| range.last < state.slot);
             let is_unclaimed =
                 self.unclaimed_ranges.get(index).is_some_and(|range| range.contains(state.slot));
             if state.role.is_some() || (state.log.last_lsn > 0 && !is_unclaimed) {
                 removed_slots.push(state.slot);
-            } else {
-                self.has_postponed_removal |= state.log.last_lsn > 0;
+            } else if state.log.last_lsn > 0 {
+                self.has_postponed_removal = true;
+                continue;
             }
+            state.revoke_promise(Incarnation::DEPARTED, &mut self.queue);
         }
         let mut failed_nodes = down_nodes.clone();
         failed_nodes.retain(|node| !self.down_nodes.contains(node));
@@ -143,7 +145,8 @@ impl Replica {
             ReplicaRole::Learner => {
                 // An earlier membership can have left a divergent tail.
                 state.truncate_log(state.log.commit_lsn, &mut self.queue);
-                (state.catch_up.is_learner_ready, state.obligation) = (false, None);
+                state.revoke_promise(Incarnation::NONE, &mut self.queue);
+                (state.catch_up.ready_lsn, state.obligation) = (None, None);
                 state.catch_up.has_initial_copy = false;
                 self.catch_up.schedule_slot(state);
                 self.detach_slot(slot, RejectionReason::Unavailable);
@@ -247,8 +250,7 @@ impl Replica {
             status.proven_slot_count = status.unverified_slot_count;
         }
         if status.learner_slot_count > 0 {
-            status.ready_learner_slots =
-                self.find_ranges(|state| !state.is_member() && state.catch_up.is_learner_ready);
+            status.ready_learner_slots = self.find_ranges(SlotReplica::is_learner_ready);
         }
         status
     }

@@ -135,8 +135,10 @@ impl SlotReplica {
         incarnation: Incarnation,
     ) -> Result<(), RejectionReason> {
         let promised_epoch = self.get_highest_epoch();
-        let is_taken =
-            epoch == self.log.promised_epoch && incarnation != self.log.promised_incarnation;
+        // The revoked promise of a former member names no rival of the sender.
+        let is_taken = epoch == self.log.promised_epoch
+            && incarnation != self.log.promised_incarnation
+            && self.is_member();
         if epoch < promised_epoch || is_taken {
             return Err(RejectionReason::StaleEpoch { promised_epoch });
         }
@@ -146,6 +148,20 @@ impl SlotReplica {
     pub fn queue_write(&mut self, write: LogWrite, queue: &mut WriteQueue) {
         self.log.apply(&write);
         queue.writes.push(DiskWrite::Log(write));
+    }
+
+    /// Replaces the process of the promise by `marker`, which records why the node is no member.
+    /// A later membership starts with a higher epoch, whose promise overwrites it.
+    pub fn revoke_promise(&mut self, marker: Incarnation, queue: &mut WriteQueue) {
+        if ![marker, Incarnation::NONE].contains(&self.log.promised_incarnation) {
+            let (slot, epoch) = (self.slot, self.log.promised_epoch);
+            self.queue_write(LogWrite::Fence { slot, epoch, incarnation: marker }, queue);
+        }
+    }
+
+    /// Whether a learner's initial copy, and so the earlier revocation of its promise, is durable.
+    pub fn is_learner_ready(&self) -> bool {
+        !self.is_member() && self.catch_up.ready_lsn.is_some_and(|lsn| self.durable_lsn >= lsn)
     }
 
     pub fn mark_changed(&mut self, queue: &mut WriteQueue) {

@@ -157,7 +157,8 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
     }
 
     /// Whether `placement` counts on this node for a slot that it has deleted. That shows a lost change
-    /// even after new epochs, which each start of a compute node causes.
+    /// even after new epochs, which each start of a compute node causes. An empty slot alone shows
+    /// nothing: a learner can become a member just after its copy was cancelled.
     fn has_given_away(&self, id: NodeId, slot: Slot, placement: &Placement) -> bool {
         let is_loss_known = self.identity.may_replace_absent_node
             || self.identity.boots.has_stale_slots()
@@ -166,6 +167,7 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
             && placement.advertised_owner.is_some()
             && !is_loss_known
             && self.engine.is_slot_removed(slot)
+            && self.engine.get_log_state(slot).promised_incarnation == Incarnation::DEPARTED
     }
 
     pub fn build_inventory(&self) -> DiskInventory {

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tercet_cluster::{ClusterId, Owner, Placement, Topology};
+use tercet_cluster::{ClusterId, Owner, Placement, ReplicaChange, Topology};
 use tercet_engine::fs::FileSystem;
 use tercet_log::durable::{LogWrite, Obligation, WitnessWrite};
 use tercet_log::message::{ReadItem, ReadTarget};
@@ -182,4 +182,60 @@ fn recent_log_has_uncommitted_records_only_on_request() {
         }
     });
     assert_eq!(record_counts, [1, 2]);
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Membership {
+    Member,
+    Learner,
+    Absent,
+}
+
+/// Gives node 1 that part in slot 0.
+fn build_topology(membership: Membership, epoch: u32) -> Topology {
+    let owner = Owner { node: NodeId(4), incarnation: Incarnation(1), epoch: Epoch(epoch) };
+    let change = ReplicaChange { removed: NodeId(5), learner: NodeId(1), is_switching: false };
+    let placement = Placement {
+        replicas: [if matches!(membership, Membership::Member) { 1 } else { 5 }, 2, 3].map(NodeId),
+        replica_change: matches!(membership, Membership::Learner).then_some(change),
+        assigned_owner: owner,
+        advertised_owner: Some(owner),
+        handoff: None,
+        preferred_node: owner.node,
+    };
+    let slots = Arc::new(vec![(SlotRange::ALL, placement)].try_into().unwrap());
+    Topology { slots, ..Topology::default() }
+}
+
+#[test]
+fn only_a_former_member_that_has_not_been_a_learner_since_reports_lost_changes() {
+    use Membership::*;
+    for (history, expects_loss) in [
+        (&[Member, Absent][..], true),
+        (&[Learner, Member, Absent], true),
+        (&[Member, Absent, Learner], false),
+        // The switch follows a report from before the copy was cancelled.
+        (&[Learner, Absent], false),
+        (&[Member, Absent, Learner, Absent], false),
+        (&[Learner, Absent, Member], false),
+    ] {
+        let disk = SimulatedDisk::new(0);
+        let options = NodeOptions { slot_ranges: vec![SlotRange::new(0, 0)], ..build_options() };
+        let (node, mut writer) = StorageNode::start(
+            boot_disk(&disk, &options),
+            NodeId(1),
+            &Topology::default(),
+            Time(0),
+        );
+        for (epoch, &membership) in (1..).zip(history) {
+            node.apply_topology(&build_topology(membership, epoch), Time(0));
+            writer.take_batch(&node);
+            writer.write_batch(&node).unwrap();
+            node.lock_replica().handle_writes_durable(0, Time(0));
+        }
+        disk.kill_process();
+        let result =
+            boot_disk(&disk, &options).check_topology(NodeId(1), &build_topology(Member, 9));
+        assert_eq!(result.is_err(), expects_loss, "{history:?}: {result:?}");
+    }
 }

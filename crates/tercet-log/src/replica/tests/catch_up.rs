@@ -161,6 +161,8 @@ fn learner_copies_committed_records_and_does_not_vote() {
     harness.receive_records(&request, &[(1, 1), (2, 3)], 3..=6);
     assert_eq!(harness.replica.get_status().ready_learner_slots, []);
     harness.end_request(&request, ReadItem::LogEnd { slot: SLOT, commit_lsn: 6 });
+    assert_eq!(harness.replica.get_status().ready_learner_slots, []);
+    harness.sync();
     assert_eq!(harness.replica.get_status().ready_learner_slots, [RANGE]);
 }
 
