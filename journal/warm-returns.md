@@ -33,8 +33,8 @@ They were on a machine with a load average of 40 to 150. The first two rows alte
 The claim then needed a pass over a peer's WAL, which its timeout of 100 ms restarted again and again. The old build gave the table up after 300 ms. With the hot keys at stake known, the claim waited until the controller replaced it after 2 s.
 A claim now waits 700 ms for a response once it has tried all replicas.
 
-The third row failed where the replica apparently did not know yet that it lagged; that was not confirmed. It changes what `FollowLog` answers, and was not merged.
-**Open:** a successor still follows its own zone's replica while that catches up, so a takeover in that time has the same slow claim. The next step is that row's rule together with a periodic `ProbeLogs` of two replicas, as the log readers use, which needs no replica to know of its lag.
+The third row failed where the replica apparently did not know yet that it lagged; that was not confirmed. Its rule was [added later](fixes/successor-follows-lagging-replica.md) for successors, beside the fourth row's.
+A periodic `ProbeLogs` of two replicas, as the log readers use, would need no replica to know of its lag. It was not built.
 
 A table survives only if the replicas still have its records. They keep an eighth of their live data as WAL, up to 4 GiB, which is about five minutes at the customer's size with 30 storage nodes.
 After a longer absence the node loads its hot keys again, and gets its slots back only then. Storage could name the keys that have changed since an LSN, from its newer sections' filters. That was not built, because an answer would depend on it.

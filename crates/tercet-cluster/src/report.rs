@@ -148,6 +148,8 @@ pub struct ComputeReport {
     pub excess_hot_key_count: u64,
     /// How long the requests of idle connections have lately waited in their sockets.
     pub mean_queue_delay: Duration,
+    /// A claim waits for the last records of a followed table. The node limits that wait.
+    pub is_catching_up: bool,
 }
 
 impl ComputeReport {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tercet_log::silence::MAX_SILENCE_TIMEOUT;
-use tercet_log::{Epoch, LEASE_DURATION, NodeId, SLOT_COUNT, SlotRange, Time};
+use tercet_log::{Epoch, LEASE_DURATION, NodeId, QUORUM_SIZE, SLOT_COUNT, SlotRange, Time};
 
 use super::Round;
 use super::liveness::Process;
@@ -199,8 +199,10 @@ impl TakeoverPlanner {
         }
     }
 
-    fn get_claim_timeout(&self, range: SlotRange, now: Time) -> Duration {
-        if now < self.claim_grace_deadline {
+    /// A claimant waits up to 3 s for a followed table, which its replacement would not have.
+    fn get_claim_timeout(&self, round: &Round, range: SlotRange, claimant: NodeId) -> Duration {
+        let (now, report) = (round.now, round.liveness.get_compute_health(claimant).report);
+        if now < self.claim_grace_deadline || report.is_some_and(|report| report.is_catching_up) {
             return 2 * CLAIM_TIMEOUT;
         }
         self.get_backoff(range, now).get_claim_timeout()
@@ -255,8 +257,13 @@ impl TakeoverPlanner {
         let is_running = self.stalls.contains_key(&key);
         let is_stalled = liveness.is_owner_stalled(placement)
             || (is_running && liveness.get_compute_health(owner.node).report.is_none());
-        if is_stalled && has_current_quorum(round, placement) {
-            if can_other_node_commit(round, placement) {
+        if is_stalled {
+            let (current_count, unknown_count) = count_current_replicas(round, placement);
+            if current_count < QUORUM_SIZE {
+                if is_running && current_count + unknown_count >= QUORUM_SIZE {
+                    self.stalls.observe_key(key, now);
+                }
+            } else if can_other_node_commit(round, placement) {
                 if self.stalls.observe_key(key, now) >= STALL_TIMEOUT {
                     return OwnerStatus::Stalled;
                 }
@@ -278,7 +285,9 @@ impl TakeoverPlanner {
             return OwnerStatus::Keep;
         }
         match self.claims.observe_key(claim_key, now) {
-            age if age >= self.get_claim_timeout(range, now) => OwnerStatus::ClaimTimedOut,
+            age if age >= self.get_claim_timeout(round, range, owner.node) => {
+                OwnerStatus::ClaimTimedOut
+            }
             age if age < CLAIM_TIMEOUT && placement.handoff.is_none() => OwnerStatus::Claiming,
             _ => OwnerStatus::Keep,
         }
@@ -321,13 +330,17 @@ fn record_nodes_as_down(round: &mut Round, silent_ranges: &[(SlotRange, NodeId)]
     }
 }
 
-/// Whether the replicas report no cause of a stall.
-fn has_current_quorum(round: &Round, placement: &Placement) -> bool {
-    round.liveness.has_replica_quorum(placement, |report| {
+/// Counts the replicas that report no cause of a stall, and those that do not report but are not down.
+fn count_current_replicas(round: &Round, placement: &Placement) -> (usize, usize) {
+    let reports = placement.replicas.map(|node| (node, round.liveness.get_storage_report(node)));
+    let current = reports.iter().filter_map(|&(_, report)| report).filter(|report| {
         report.is_disk_usable()
             && report.stale_slot_count == report.proven_slot_count
             && report.lagging_slot_count == 0
-    })
+    });
+    let unknown = (reports.iter())
+        .filter(|(node, report)| report.is_none() && !round.topology.storage_nodes[node].is_down);
+    (current.count(), unknown.count())
 }
 
 fn is_other_report_missing(round: &Round, owner: NodeId) -> bool {

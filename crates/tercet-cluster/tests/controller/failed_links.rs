@@ -102,6 +102,20 @@ fn replaces_stalled_owner_although_reports_of_all_other_nodes_are_intermittent()
 }
 
 #[test]
+fn replaces_stalled_owner_although_reports_of_its_replicas_are_intermittent() {
+    let mut cluster = MockCluster::start(3, 3);
+    let owner = cluster.get_owner(0);
+    cluster.get_node_mut(owner).stalled_slots = vec![SlotRange::ALL];
+    for is_partitioned in [false, true].repeat(4) {
+        for &id in &cluster.get_placement(0).replicas[..2] {
+            cluster.get_node_mut(id).is_partitioned_from_leader = is_partitioned;
+        }
+        cluster.run_for(SECOND);
+    }
+    assert_eq!(cluster.count_slots(owner), 0);
+}
+
+#[test]
 fn stall_that_other_nodes_have_shared_does_not_count_against_the_last_owner_to_recover() {
     let mut cluster = MockCluster::start(3, 3);
     let owner = cluster.get_owner(0);

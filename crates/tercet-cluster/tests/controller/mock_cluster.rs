@@ -55,6 +55,7 @@ pub struct MockNode {
     pub loading_slot_count: u32,
     pub awaited_hot_key_count: u64,
     pub is_cold: bool,
+    pub is_catching_up: bool,
     pub are_replica_reads_slow: bool,
     round_trip_window: RoundTripWindow,
     last_renewal_time: Time,
@@ -366,6 +367,7 @@ impl MockCluster {
                     partly_resident_slot_count: node.loading_slot_count,
                     awaited_hot_key_count: node.awaited_hot_key_count,
                     is_cold: node.is_cold,
+                    is_catching_up: node.is_catching_up,
                     read_replicas: (topology.list_followed_primaries(id).into_iter())
                         .filter(|_| node.awaited_hot_key_count == 0)
                         .map(|primary| ReadReplica { primary, port: primary.0 as u16 })

@@ -215,6 +215,17 @@ fn reassigns_claim_that_does_not_complete() {
     assert!((2 * SECOND..3 * SECOND).contains(&elapsed), "{elapsed:?}");
 }
 
+/// A node waits up to 3 s for a followed table, and any other claimant would be cold.
+#[test]
+fn claim_that_waits_for_its_followed_table_gets_four_seconds() {
+    let mut cluster = MockCluster::start(3, 3);
+    cluster.get_node_mut(cluster.get_owner(0)).state = ProcessState::Killed;
+    let successor = cluster.get_node_mut(cluster.get_owner(8000));
+    (successor.is_stalled, successor.is_catching_up) = (true, true);
+    let elapsed = cluster.run_until(|cluster| cluster.get_status().is_serving);
+    assert!((4 * SECOND..5 * SECOND).contains(&elapsed), "{elapsed:?}");
+}
+
 /// The claimant may have adopted a tail that no reachable replica holds.
 #[test]
 fn renews_epoch_of_only_node_whose_claim_does_not_complete() {

@@ -94,6 +94,7 @@ impl Reporter {
                 awaited_hot_key_count: load_status.awaited_hot_key_count,
                 excess_hot_key_count: load_status.excess_hot_key_count,
                 is_cold: load_status.is_cold,
+                is_catching_up: load_status.is_catching_up,
                 is_out_of_memory: self.residency.memory.is_exhausted(),
                 slots,
                 last_epoch,

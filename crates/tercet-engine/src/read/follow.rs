@@ -129,7 +129,7 @@ impl<F: FileSystem> LogFollower<F> {
     }
 
     /// Returns whether `slot` was followed.
-    fn remove_slot(&mut self, slot: Slot) -> bool {
+    pub fn remove_slot(&mut self, slot: Slot) -> bool {
         let was_followed = self.slots[usize::from(slot)].take().is_some();
         self.followed_count -= usize::from(was_followed);
         was_followed

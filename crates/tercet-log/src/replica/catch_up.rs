@@ -199,6 +199,17 @@ impl Replica {
         ReadRequest { request_id, storage_node, class, operation }
     }
 
+    /// In ascending order, the members that lack more than the last records of a claim, with their
+    /// commit LSNs.
+    pub fn list_lagging_slots(&self) -> Vec<(Slot, Lsn)> {
+        let states = self.catch_up.pending_slots.iter().filter_map(|&slot| self.slots.get(slot));
+        let is_lagging = |state: &&SlotReplica| {
+            state.count_missing_records() > 0
+                && choose_copy_kind(state, &self.limits) != Some(CopyKind::ShortGap)
+        };
+        states.filter(is_lagging).map(|state| (state.slot, state.log.commit_lsn)).collect()
+    }
+
     /// States whether the cluster version allows `ReadSnapshots`.
     pub fn set_snapshot_blocks(&mut self, is_supported: bool) {
         self.catch_up.has_snapshot_blocks = is_supported;

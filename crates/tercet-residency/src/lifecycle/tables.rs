@@ -134,8 +134,7 @@ impl Lifecycle {
         let preload = handoff.map_or(Preload::Nothing, Handoff::get_preload);
         let goal = match old_goal {
             Some(Goal::CatchUp(_)) if is_catching_up => return,
-            Some(Goal::CatchUp(_)) if self.is_assigned(placement) => Some(Goal::Retained),
-            _ if self.is_assigned(placement) => old_goal,
+            _ if self.is_assigned(placement) => old_goal.map(|_| Goal::Assigned),
             _ if preload != Preload::Nothing => {
                 // The scheduler lowers the goal to the hot keys if memory is short.
                 let needs_all_keys = preload == Preload::AllKeys && old_goal != Some(Goal::HotKeys)

@@ -1,15 +1,18 @@
 use std::time::Duration;
 
-use tercet_cluster::{ClientCommand, Handoff, HandoffPhase, Owner, Placement, ReplicaChange};
+use tercet_cluster::{
+    ClientCommand, ComputeNode, Handoff, HandoffPhase, Owner, Placement, ReplicaChange,
+};
 use tercet_log::writer::Claim;
 
 use super::*;
 use crate::load::Work;
 use crate::scheduler::catch_up::MIN_CATCH_UP_TIMEOUT;
-use crate::scheduler::tests::create_config;
+use crate::scheduler::tests::{add_warm_table, count_held_keys, create_config};
 
 const LOCAL: NodeId = NodeId(10);
 const OTHER: NodeId = NodeId(11);
+const ABSENT: NodeId = NodeId(12);
 const SLOT: SlotRange = SlotRange::new(0, 0);
 const MEMORY: MemoryStatus = MemoryStatus {
     limit_bytes: 1 << 30,
@@ -237,4 +240,78 @@ fn only_reserved_epochs_are_claimed_without_an_assignment() {
     lifecycle.reserved_epoch_count = 2;
     let claims = [2, 2, 3, 4].map(|epoch| withdraw_epoch(&mut lifecycle, epoch));
     assert_eq!(claims, [vec![Epoch(3)], vec![], vec![Epoch(4)], vec![]]);
+}
+
+fn select_first_slot(range: SlotRange) -> impl Iterator<Item = Slot> {
+    SLOT.iter().filter(move |&slot| range.contains(slot))
+}
+
+/// The preferred node is down, and `LOCAL` is its second successor.
+fn build_degraded_topology(assigned: (NodeId, u32), handoff: Option<Handoff>) -> Topology {
+    let preferred_node = ABSENT;
+    let placement = Placement { preferred_node, handoff, ..make_placement(assigned, (OTHER, 1)) };
+    let build_node = |id: NodeId| ComputeNode {
+        zone: id.to_string(),
+        is_down: id == preferred_node,
+        successors: vec![OTHER, LOCAL],
+        ..ComputeNode::default()
+    };
+    Topology {
+        slots: Arc::new(vec![(SlotRange::ALL, placement)].try_into().unwrap()),
+        compute_nodes: [LOCAL, OTHER, preferred_node].map(|id| (id, build_node(id).into())).into(),
+        ..Topology::default()
+    }
+}
+
+#[test]
+fn assigned_slot_keeps_its_followed_table_until_it_is_served() {
+    for (is_handoff, used_percent) in [(false, 70), (false, 110), (true, 110)] {
+        let make_handoff =
+            |phase| is_handoff.then_some(Handoff { target: LOCAL, preload_timeout: None, phase });
+        let mut lifecycle = create_lifecycle(LOCAL);
+        lifecycle.scheduler.enable_hot_keys();
+        let topology = build_degraded_topology((OTHER, 1), make_handoff(HandoffPhase::Preloading));
+        lifecycle.handle_topology(&topology, select_first_slot);
+        take_actions(&mut lifecycle);
+        let limit_bytes = add_warm_table(&mut lifecycle.scheduler, 0);
+        let key_count = count_held_keys(&lifecycle.scheduler, 0);
+
+        let topology = build_degraded_topology((LOCAL, 2), make_handoff(HandoffPhase::Releasing));
+        lifecycle.handle_topology(&topology, select_first_slot);
+        let used_bytes = limit_bytes / 100 * used_percent;
+        let excess_bytes = used_bytes.saturating_sub(limit_bytes / 100 * 90);
+        let memory = MemoryStatus {
+            limit_bytes,
+            used_bytes,
+            followed_bytes: used_bytes,
+            excess_bytes,
+            ..MEMORY
+        };
+        for tick in 1..=20 {
+            let actions =
+                lifecycle.take_actions(Time(0) + Duration::from_millis(100) * tick, memory);
+            let mut works = actions.loads.iter().map(|load| &load.work);
+            assert!(!works.any(|work| matches!(work, Work::Trim(..) | Work::CheckHotKeys(_))));
+            assert_eq!(count_held_keys(&lifecycle.scheduler, 0), key_count, "{used_percent}%");
+        }
+    }
+}
+
+#[test]
+fn successor_keeps_its_followed_table_while_it_is_degraded_or_down() {
+    for (is_degraded, is_down) in [(true, false), (false, true)] {
+        let (mut lifecycle, mut topology) =
+            (create_lifecycle(LOCAL), build_degraded_topology((OTHER, 1), None));
+        Arc::make_mut(topology.compute_nodes.get_mut(&ABSENT).unwrap()).successors.reverse();
+        lifecycle.handle_topology(&topology, select_first_slot);
+        take_actions(&mut lifecycle);
+        add_warm_table(&mut lifecycle.scheduler, 0);
+        let key_count = count_held_keys(&lifecycle.scheduler, 0);
+
+        let node = Arc::make_mut(topology.compute_nodes.get_mut(&LOCAL).unwrap());
+        (node.is_degraded, node.is_down) = (is_degraded, is_down);
+        lifecycle.handle_topology(&topology, select_first_slot);
+        lifecycle.take_actions(Time(0) + Duration::from_secs(1), MEMORY);
+        assert_eq!(count_held_keys(&lifecycle.scheduler, 0), key_count);
+    }
 }

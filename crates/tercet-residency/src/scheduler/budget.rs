@@ -109,6 +109,13 @@ impl LoadScheduler {
         entries.map(|entry| entry.active_bytes.max(entry.hot_keys.selection.memory_bytes)).sum()
     }
 
+    /// The hot keys of the followed tables that are about to be owned.
+    fn sum_assigned_bytes(&self) -> u64 {
+        let entries = self.iter_active_entries().map(|(_, entry)| entry);
+        let is_assigned = |entry: &&Entry| matches!(entry.goal, Goal::Assigned | Goal::CatchUp(_));
+        entries.filter(is_assigned).map(|entry| entry.hot_keys.selection.memory_bytes).sum()
+    }
+
     pub(super) fn fit_hot_keys(&mut self, memory: MemoryStatus, large_key_bytes: u64) {
         let mut histograms: [SizeHistogram; 4] = Default::default();
         for (_, entry) in self.iter_active_entries() {
@@ -116,8 +123,9 @@ impl LoadScheduler {
                 histograms[purpose as usize].add_histogram(&entry.hot_keys.selection.histogram);
             }
         }
-        let budgets = divide_memory(memory, (self.sum_owned_bytes(), large_key_bytes), &histograms);
-        let mut selected_bytes = 0;
+        let mut selected_bytes = self.sum_assigned_bytes();
+        let owned_bytes = self.sum_owned_bytes() + selected_bytes;
+        let budgets = divide_memory(memory, (owned_bytes, large_key_bytes), &histograms);
         for index in Purpose::ALL.map(|purpose| purpose as usize) {
             let cutoff = &mut self.hot_keys.cutoffs[index];
             *cutoff = histograms[index].fit_cutoff(budgets[index], *cutoff);

@@ -25,6 +25,8 @@ pub(crate) enum Goal {
     HotKeys,
     /// The same with all keys.
     AllKeys,
+    /// The slot is assigned to the node, so its table is followed as it is, even if memory is short.
+    Assigned,
     /// A claim takes the table once it has the last records, or else serves without it.
     CatchUp(CatchUp),
 }
@@ -32,7 +34,7 @@ pub(crate) enum Goal {
 impl Goal {
     pub(super) fn get_key_priority(self) -> Priority {
         match self {
-            Self::Owned | Self::CatchUp(_) => Priority::OwnedKey,
+            Self::Owned | Self::Assigned | Self::CatchUp(_) => Priority::OwnedKey,
             Self::HotKeys | Self::AllKeys => Priority::HandoffKey,
             Self::Successor | Self::Retained => Priority::SuccessorKey,
         }
@@ -173,7 +175,7 @@ impl Entry {
                 (self.listing.is_none() || self.goal.follows_listings() && self.is_listing_stale)
                     && self.get_follower().is_none_or(|follower| follower.has_reached_log_end())
             }
-            Goal::Retained | Goal::CatchUp(_) => false,
+            Goal::Retained | Goal::Assigned | Goal::CatchUp(_) => false,
         };
         is_due && self.list_count == 0
     }

@@ -84,6 +84,8 @@ pub struct LoadStatus {
     pub awaited_hot_key_count: u64,
     /// The node lacks most of the hot keys of its own slots.
     pub is_cold: bool,
+    /// A claim waits for the last records of a followed table, or did in the last 300 ms.
+    pub is_catching_up: bool,
     /// The hot keys in the lists that the node has last published.
     pub published_hot_key_count: u64,
 }
@@ -310,7 +312,12 @@ impl LoadScheduler {
     }
 
     pub fn get_status(&self) -> LoadStatus {
-        LoadStatus { loading_slot_count: self.loading_slots.len() as u32, ..self.status }
+        let is_catching_up = !self.catch_up_deadlines.is_empty();
+        LoadStatus {
+            loading_slot_count: self.loading_slots.len() as u32,
+            is_catching_up,
+            ..self.status
+        }
     }
 
     /// The owned table of `slot` needs no loading but that of evicted keys. If it has keys, it is still
@@ -387,7 +394,7 @@ impl LoadScheduler {
             Goal::Retained | Goal::Successor => {
                 (entry.goal, entry.listing) = (Goal::Successor, None)
             }
-            Goal::Owned | Goal::HotKeys | Goal::AllKeys => {}
+            Goal::Owned | Goal::Assigned | Goal::HotKeys | Goal::AllKeys => {}
         }
         self.replace_follower(slot, false);
         self.due_slots.insert(slot);

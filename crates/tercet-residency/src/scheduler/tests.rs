@@ -283,3 +283,25 @@ fn return_waits_for_the_end_of_the_log_at_a_replica_in_another_zone() {
     follower.mark_log_end();
     assert_eq!([false, true].map(is_preloaded), [true; 2]);
 }
+
+/// Gives `slot` a followed table with all of its hot keys, and returns a limit of which they take 70%.
+pub(crate) fn add_warm_table(scheduler: &mut LoadScheduler, slot: Slot) -> u64 {
+    let (goal, replicas) = (scheduler.get_goal(slot).unwrap(), [1, 2, 3].map(NodeId));
+    scheduler.retain_table(
+        slot,
+        replicas,
+        SlotTable::new(KeyHasher::new(0)),
+        LogPosition::default(),
+    );
+    scheduler.set_goal(slot, replicas, goal);
+    let entry = scheduler.entries.get_mut(slot).unwrap();
+    scheduler.hot_keys.set_list(entry, create_mixed_list());
+    scheduler.hot_keys.set_missing_prefixes(slot, entry, Vec::new());
+    (entry.listing, entry.needs_trimming) = (Some(Box::default()), false);
+    MIXED_LIST_BYTES * 100 / 70
+}
+
+pub(crate) fn count_held_keys(scheduler: &LoadScheduler, slot: Slot) -> usize {
+    let entry = &scheduler.entries[slot];
+    entry.get_follower().map_or(0, |_| entry.hot_keys.count_loaded_keys())
+}

@@ -41,6 +41,7 @@ impl ComputeProcess {
                 && load_status.excess_large_key_count == 0,
             awaited_hot_key_count: load_status.awaited_hot_key_count,
             is_cold: load_status.is_cold,
+            is_catching_up: load_status.is_catching_up,
             slots: slots.collect(),
             zone_round_trips: self.collect_zone_round_trips(),
             min_zone_round_trips: self.round_trips.get_recent_minima(),

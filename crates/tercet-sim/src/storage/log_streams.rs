@@ -34,7 +34,7 @@ impl LogStreams {
     ) {
         let send = &mut |response| send_response(context, socket, response);
         let mut stream = node.open_log_stream(0, starts, || {}, send);
-        if stream.send_commits(&Pacer::default(), send).is_continue() {
+        if stream.send_commits(node, &Pacer::default(), send).is_continue() {
             self.0.insert(socket, stream);
         }
     }
@@ -44,11 +44,11 @@ impl LogStreams {
     }
 
     /// Each stream skips some calls, as the server's threads do between two responses.
-    pub fn send_commits(&mut self, context: &mut Context) {
+    pub fn send_commits(&mut self, context: &mut Context, node: &StorageNode<SimulatedFileSystem>) {
         self.0.retain(|&socket, stream| {
             context.random.random_ratio(2, 3)
                 || stream
-                    .send_commits(&Pacer::default(), &mut |next| {
+                    .send_commits(node, &Pacer::default(), &mut |next| {
                         send_response(context, socket, next)
                     })
                     .is_continue()

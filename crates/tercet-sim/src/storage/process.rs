@@ -354,7 +354,7 @@ impl StorageProcess {
             }
         }
         drop(replica);
-        self.log_streams.send_commits(context);
+        self.log_streams.send_commits(context, &self.node);
         for request in own_requests {
             context.statistics.witness_log_reads += 1;
             let receiver = CopyReceiver::new(request.request_id);

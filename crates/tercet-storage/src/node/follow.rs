@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use tercet_engine::fs::FileSystem;
 use tercet_engine::{LogFollower, Pacer};
-use tercet_log::message::{ReadItem, ReadResponse, ReadTarget};
+use tercet_log::message::{ReadError, ReadItem, ReadResponse, ReadTarget};
 use tercet_log::{Lsn, RecordBatch, Slot};
 
 use super::StorageNode;
@@ -32,7 +32,7 @@ impl<F: FileSystem> StorageNode<F> {
         send: &mut dyn FnMut(ReadResponse) -> ControlFlow<()>,
     ) {
         let mut stream = self.open_log_stream(request_id, starts, wake, send);
-        while stream.send_commits(pacer, send).is_continue() {
+        while stream.send_commits(self, pacer, send).is_continue() {
             wait();
         }
     }
@@ -86,13 +86,21 @@ impl<F: FileSystem> StorageNode<F> {
 
 impl<F: FileSystem> LogStream<F> {
     /// Sends the records that have committed since the last call. Breaks once all slots have failed,
-    /// or a callback has cancelled.
+    /// or a callback has cancelled. A slot with a gap fails, so that its follower turns to another
+    /// replica instead of taking the end of this log for the slot's.
     pub fn send_commits(
         &mut self,
+        node: &StorageNode<F>,
         pacer: &Pacer,
         send: &mut dyn FnMut(ReadResponse) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
         let mut writer = ResponseWriter::new(self.request_id, send);
+        let lagging_slots = node.lock_replica().list_lagging_slots();
+        for (slot, commit_lsn) in lagging_slots {
+            if self.follower.remove_slot(slot) {
+                writer.add_failure(slot, ReadError::Behind { commit_lsn });
+            }
+        }
         self.follower.read_commits(pacer, &mut |item| writer.add_item(item));
         let is_last = self.follower.is_finished();
         if is_last || writer.has_items() {

@@ -5,12 +5,10 @@ use std::time::{Duration, Instant};
 
 use tercet_log::HashRange;
 use tercet_log::message::{
-    ReadClass, ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadTarget,
+    ReadClass, ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadTarget,
 };
 use tercet_net::Service;
-use tercet_testkit::{
-    Cluster, KnownLimits, NodeIndex, Proxy, Role, expect_known_failure, wait_until,
-};
+use tercet_testkit::{Cluster, KnownLimits, NodeIndex, Proxy, Role, wait_until};
 
 use crate::wire::{WireClient, find_storage_node};
 use crate::{read_metric, wait_for_metric};
@@ -107,7 +105,7 @@ fn takeover_does_not_wait_for_the_copy_after_the_partner_of_a_witness_fails() {
     assert!(copied_bytes <= GAP_BYTES / 2, "the write waited for a copy of {copied_bytes} bytes");
 }
 
-/// A successor that follows it takes its table for current, although that lacks the whole gap.
+/// A successor that follows it would take its table for current, although that lacks the whole gap.
 #[test]
 fn lagging_replica_does_not_report_the_end_of_a_log_to_a_follower() {
     const KEY_SLOT: u16 = 12539;
@@ -129,12 +127,7 @@ fn lagging_replica_does_not_report_the_end_of_a_log_to_a_follower() {
             }
         }
     });
-    expect_known_failure(match item {
-        ReadItem::LogEnd { commit_lsn, .. } if commit_lsn < GAP_BYTES / VALUE_BYTES => {
-            Err(format!("the replica reports the end at LSN {commit_lsn}"))
-        }
-        _ => Ok(()),
-    });
+    assert!(matches!(item, ReadItem::Failed { error: ReadError::Behind { .. }, .. }), "{item:?}");
 }
 
 #[test]
