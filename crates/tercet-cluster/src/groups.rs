@@ -4,7 +4,7 @@
 //! preferred node and then its successors, in opposite orders for the two groups. Failures change
 //! neither, so the loss of a node or zone adds half a share to each node that it affects.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tercet_log::{NodeId, Slot, SlotRange};
 
@@ -22,6 +22,11 @@ const HOT_KEYS_VERSION: tercet_wire::ClusterVersion = tercet_wire::ClusterVersio
 impl Topology {
     pub fn has_hot_key_lists(&self) -> bool {
         self.get_cluster_version() >= HOT_KEYS_VERSION
+    }
+
+    /// The nodes that have a share of the slots.
+    pub(crate) fn collect_preferred_nodes(&self) -> BTreeSet<NodeId> {
+        self.slots.ranges().iter().map(|(_, placement)| placement.preferred_node).collect()
     }
 
     /// In ascending order, the node that keeps each range's large keys resident, and gets the range

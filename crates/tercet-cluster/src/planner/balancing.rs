@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tercet_log::{NodeId, SLOT_COUNT, SlotRange, Time};
+use tercet_wire::decode_message;
 
 use super::Round;
 use super::distribution::{Tolerance, balance_ranges, scatter_ranges};
@@ -19,17 +20,20 @@ const IMBALANCE_DELAY: Duration = Duration::from_secs(60);
 /// While nodes keep joining, balancing after each would scatter small ranges, and with them
 /// connections.
 const JOIN_DEBOUNCE_DELAY: Duration = Duration::from_millis(2500);
+/// Its value lists the nodes whose shares must be balanced once one of them is active: they have got an
+/// absent node's slots for good, or have missed a balancing. A new leader could not tell them otherwise.
+const UNBALANCED_NODES_KEY: &str = "cluster/unbalanced-nodes";
 
 #[derive(Default)]
 pub struct BalancePlanner {
     absent_nodes: ConditionTimers<NodeId>,
-    /// The active nodes when the slots were last found or made balanced.
-    balanced_nodes: BTreeSet<NodeId>,
-    /// The active nodes, while they include one that `balanced_nodes` does not.
+    /// Active nodes to which the last balancing could give no slot.
+    spare_nodes: BTreeSet<NodeId>,
+    /// The active nodes, while [`Self::has_membership_changed`] holds.
     pending_nodes: ConditionTimers<BTreeSet<NodeId>>,
     is_strict_balance_requested: bool,
     next_balance_time: Time,
-    /// Since when the load has been outside the tolerance, with every slot on its preferred node.
+    /// Since when the load has been outside the tolerance, among the settled nodes.
     imbalance_time: Option<Time>,
     /// Nodes that are still receiving their first share of the slots.
     joining_nodes: BTreeSet<NodeId>,
@@ -41,8 +45,14 @@ pub struct BalancePlanner {
 impl BalancePlanner {
     pub fn is_balance_pending(&self, topology: &Topology) -> bool {
         !topology.are_moves_frozen
-            && (self.is_strict_balance_requested
-                || !find_active_nodes(topology).is_subset(&self.balanced_nodes))
+            && (self.is_strict_balance_requested || self.has_membership_changed(topology))
+    }
+
+    /// The topology shows which nodes are new, so a new leader takes no returning node for one.
+    fn has_membership_changed(&self, topology: &Topology) -> bool {
+        let active_nodes = find_active_nodes(topology);
+        !(&active_nodes - &topology.collect_preferred_nodes()).is_subset(&self.spare_nodes)
+            || !active_nodes.is_disjoint(&read_unbalanced_nodes(topology))
     }
 
     pub fn is_joining(&self, node: NodeId) -> bool {
@@ -61,14 +71,17 @@ impl BalancePlanner {
     pub fn plan_commands(&mut self, round: &mut Round) -> bool {
         let Round { topology, tolerance, .. } = *round;
         self.is_strict_balance_requested |= tolerance == Tolerance::Strict;
-        let placements = topology.slots.ranges().iter().map(|(_, placement)| placement);
-        let preferred_nodes =
-            placements.clone().map(|placement| placement.preferred_node).collect();
-        let incomplete_nodes: BTreeSet<_> = placements
-            .filter(|placement| placement.assigned_owner.node != placement.preferred_node)
-            .map(|placement| placement.preferred_node)
-            .collect();
+        let preferred_nodes = topology.collect_preferred_nodes();
+        let (incomplete_nodes, interim_owners): (BTreeSet<_>, BTreeSet<_>) =
+            (topology.slots.ranges().iter())
+                .map(|(_, placement)| (placement.preferred_node, placement.assigned_owner.node))
+                .filter(|(preferred_node, owner)| preferred_node != owner)
+                .unzip();
         self.joining_nodes.retain(|node| incomplete_nodes.contains(node));
+        self.spare_nodes.retain(|id| {
+            !preferred_nodes.contains(id)
+                && topology.compute_nodes.get(id).is_some_and(|node| node.is_active())
+        });
 
         let command_count = round.commands.len();
         self.remove_nodes(round);
@@ -76,11 +89,14 @@ impl BalancePlanner {
             self.reassign_absent_shares(round, &preferred_nodes);
         }
         if round.commands.len() == command_count && !topology.are_moves_frozen {
-            self.balance_nodes(round, &preferred_nodes, incomplete_nodes.is_empty());
+            self.balance_nodes(round, &preferred_nodes, &(&incomplete_nodes | &interim_owners));
         }
         self.absent_nodes.finish_round(round.now);
         self.pending_nodes.finish_round(round.now);
-        round.commands.len() > command_count
+        let is_change = |command: &Command| {
+            !matches!(command, Command::Client(ClientCommand::SwapMetadata { .. }))
+        };
+        round.commands[command_count..].iter().any(is_change)
     }
 
     /// One commit drains the nodes and reassigns their shares, so that each slot moves only once.
@@ -146,50 +162,59 @@ impl BalancePlanner {
             let replacement = replacements.get(&placement.preferred_node).copied();
             replacement.or((is_expired && nodes[&owner].is_active()).then_some(owner))
         });
+        let mut unbalanced_nodes = read_unbalanced_nodes(topology);
+        for (id, spare) in replacements {
+            if unbalanced_nodes.remove(&id) {
+                unbalanced_nodes.insert(spare);
+            }
+        }
         for (range, node) in changes {
-            self.balanced_nodes.clear();
+            unbalanced_nodes.extend(preferred_nodes.get(&node));
             round.push_command(LeaderCommand::SetPreferredNode { range, node });
         }
+        store_unbalanced_nodes(round, &unbalanced_nodes);
     }
 
-    /// Load alone moves slots only if `is_settled`, because a recipient may have temporary load.
+    /// Load alone moves no slots from or to `unsettled_nodes`, which own more or less than their share.
     fn balance_nodes(
         &mut self,
         round: &mut Round,
         preferred_nodes: &BTreeSet<NodeId>,
-        is_settled: bool,
+        unsettled_nodes: &BTreeSet<NodeId>,
     ) {
         let Round { now, topology, weights, .. } = *round;
         let active_nodes = find_active_nodes(topology);
-        let has_new_node = !active_nodes.is_subset(&self.balanced_nodes);
+        let has_changed = self.has_membership_changed(topology);
         let is_requested = self.is_strict_balance_requested
-            || (has_new_node
+            || (has_changed
                 && self.pending_nodes.observe_key(active_nodes.clone(), now)
                     >= JOIN_DEBOUNCE_DELAY);
-        if !is_requested && now < self.next_balance_time {
+        if !is_requested && (has_changed || now < self.next_balance_time) {
             return;
         }
         self.next_balance_time = now + BALANCE_INTERVAL;
         let is_strict = std::mem::take(&mut self.is_strict_balance_requested);
         let tolerance = if is_strict { Tolerance::Strict } else { Tolerance::Automatic };
         let ranges = topology.slots.project(|placement| Some(placement.preferred_node));
-        let mut transfers =
-            balance_ranges(&ranges, active_nodes.iter().copied(), weights, tolerance);
-        // A saturated node completes few operations, and so can seem lightly loaded.
+        let nodes = active_nodes.iter().filter(|id| is_requested || !unsettled_nodes.contains(id));
+        let mut transfers = balance_ranges(&ranges, nodes.copied(), weights, tolerance);
+        // A saturated node completes few operations, and a loading one holds few keys. Both can seem light.
         transfers.retain(|&(_, node)| {
             let report = round.liveness.get_compute_health(node).report;
-            is_requested || report.is_none_or(|report| !report.is_saturated)
+            is_requested
+                || report.is_none_or(|report| {
+                    !report.is_saturated && report.partly_resident_slot_count == 0
+                })
         });
         let imbalance_time = self.imbalance_time.take().unwrap_or(now);
         let has_lasted = weights.has_late_node || now >= imbalance_time + IMBALANCE_DELAY;
-        let is_due = is_requested || (is_settled && has_lasted);
-        if !transfers.is_empty() && !is_due {
-            self.imbalance_time = is_settled.then_some(imbalance_time);
+        if !transfers.is_empty() && !is_requested && !has_lasted {
+            self.imbalance_time = Some(imbalance_time);
             return;
         }
-        // A node that is only absent for a while must not count as new when it returns.
-        if has_new_node || !transfers.is_empty() {
-            self.balanced_nodes = active_nodes;
+        if is_requested {
+            self.spare_nodes = &active_nodes - preferred_nodes;
+            store_unbalanced_nodes(round, &(preferred_nodes - &active_nodes));
         }
         for (range, node) in alternate_zones(topology, transfers, preferred_nodes) {
             self.joining_nodes.extend(Some(node).filter(|node| !preferred_nodes.contains(node)));
@@ -230,4 +255,14 @@ fn alternate_zones(
 
 fn find_active_nodes(topology: &Topology) -> BTreeSet<NodeId> {
     topology.compute_nodes.iter().filter(|(_, node)| node.is_active()).map(|(&id, _)| id).collect()
+}
+
+fn read_unbalanced_nodes(topology: &Topology) -> BTreeSet<NodeId> {
+    let entry = topology.metadata.get(UNBALANCED_NODES_KEY);
+    entry.and_then(|entry| decode_message(&entry.value).ok()).unwrap_or_default()
+}
+
+fn store_unbalanced_nodes(round: &mut Round, nodes: &BTreeSet<NodeId>) {
+    let value = postcard::to_stdvec(nodes).expect("encoding to a vector is infallible");
+    round.set_metadata(UNBALANCED_NODES_KEY.to_owned(), (!nodes.is_empty()).then(|| value.into()));
 }

@@ -9,9 +9,10 @@ use std::time::Duration;
 use tercet_log::{NodeId, Time};
 
 use super::Round;
+use super::interim_successors::REPORT_DELAY;
 use super::latency_statistics::{LatencyStatistics, NodeSample};
 use super::timers::ConditionTimers;
-use crate::LeaderCommand;
+use crate::{ComputeReport, LeaderCommand};
 
 /// Applies to a slowdown that the other zones do not confirm, and that has then lasted 0.8 s. If they
 /// are slow too, their reports arrive within this delay. It is short, because a new leader restarts it.
@@ -34,6 +35,14 @@ struct History {
     backoff_factor: u32,
     /// The node is not evacuated again before this time.
     exemption_end_time: Time,
+    /// Its successors lacked their hot keys, so the exemption also ends once they have them.
+    awaits_successors: bool,
+}
+
+impl History {
+    fn new(backoff_factor: u32, now: Time) -> Self {
+        Self { backoff_factor, exemption_end_time: now, awaits_successors: false }
+    }
 }
 
 #[derive(Default)]
@@ -42,6 +51,8 @@ pub struct DegradationDetector {
     fast_nodes: ConditionTimers<NodeId>,
     /// Degraded nodes whose targets are overloaded.
     overloading_nodes: ConditionTimers<NodeId>,
+    /// Exempt nodes whose successors hold their hot keys.
+    covered_nodes: ConditionTimers<NodeId>,
     histories: BTreeMap<NodeId, History>,
     last_spike_time: Option<Time>,
     evacuating_nodes: BTreeSet<NodeId>,
@@ -63,6 +74,8 @@ impl DegradationDetector {
         let nodes = &round.topology.compute_nodes;
         self.evacuating_nodes.retain(|id| nodes.get(id).is_some_and(|node| node.is_degraded));
 
+        self.end_exemptions(round);
+
         let mut new_nodes = Vec::new();
         for (&zone, samples) in &latencies.zones {
             self.plan_recoveries(round, &latencies, samples);
@@ -75,7 +88,7 @@ impl DegradationDetector {
         for node in new_nodes {
             let backoff_factor = (self.histories.get(&node))
                 .map_or(1, |history| (2 * history.backoff_factor).min(MAX_BACKOFF_FACTOR));
-            self.histories.insert(node, History { backoff_factor, exemption_end_time: now });
+            self.histories.insert(node, History::new(backoff_factor, now));
             self.evacuating_nodes.insert(node);
             round.push_command(LeaderCommand::SetDegraded { node, is_degraded: true });
         }
@@ -84,6 +97,22 @@ impl DegradationDetector {
         self.overloading_nodes.finish_round(now);
         self.histories.retain(|_, history| now < history.exemption_end_time + HISTORY_RETENTION);
         self.last_spike_time.take_if(|time| now >= *time + SPIKE_RETENTION);
+    }
+
+    fn end_exemptions(&mut self, round: &Round) {
+        let now = round.now;
+        for (&node, history) in &mut self.histories {
+            let is_warm = |report: Option<&ComputeReport>| {
+                report.is_some_and(|report| !report.is_cold && report.awaited_hot_key_count == 0)
+            };
+            if history.awaits_successors
+                && iter_successor_reports(round, node).all(is_warm)
+                && self.covered_nodes.observe_key(node, now) >= REPORT_DELAY
+            {
+                *history = History::new(history.backoff_factor, now);
+            }
+        }
+        self.covered_nodes.finish_round(now);
     }
 
     fn plan_recoveries(
@@ -101,12 +130,14 @@ impl DegradationDetector {
             } else if !sample.is_slower_than(latencies.threshold / 2) {
                 self.evacuating_nodes.remove(&node);
             }
-            let history = (self.histories.entry(node))
-                .or_insert(History { backoff_factor: 1, exemption_end_time: now });
+            let history = (self.histories.entry(node)).or_insert(History::new(1, now));
             let is_reverted = are_targets_overloaded
                 && self.overloading_nodes.observe_key(node, now) >= OVERLOAD_DELAY;
             if is_reverted {
                 history.exemption_end_time = now + EXEMPTION_DURATION * history.backoff_factor;
+                // After a second failure, their keys probably do not fit in memory.
+                history.awaits_successors = history.backoff_factor == 1
+                    && iter_successor_reports(round, node).flatten().any(|report| report.is_cold);
             }
             let has_recovered = !sample.is_slower_than(latencies.threshold / 4 * 3)
                 && self.fast_nodes.observe_key(node, now)
@@ -161,7 +192,19 @@ impl DegradationDetector {
             !latencies.is_busy(sample)
                 && (is_clear || duration >= EXTENDED_DETECTION_DELAY)
                 && !latencies.has_slow_slots(sample)
+                && !latencies.has_pending_claim(sample)
         });
         Vec::from_iter(selected.map(|(sample, _)| sample.id))
     }
+}
+
+fn iter_successor_reports<'a>(
+    round: &Round<'a>,
+    node: NodeId,
+) -> impl Iterator<Item = Option<&'a ComputeReport>> + use<'a> {
+    let Round { topology, liveness, .. } = *round;
+    let successors =
+        topology.compute_nodes.get(&node).into_iter().flat_map(|node| &node.successors);
+    (successors.filter(|id| topology.compute_nodes.contains_key(id)))
+        .map(|&id| liveness.get_compute_health(id).report)
 }

@@ -11,7 +11,7 @@ use crate::interim_successors::{INTERIM_SUCCESSORS_KEY, InterimSuccessor};
 use crate::{Command, LeaderCommand};
 
 /// By this time after the last move, a node's reports count the keys of its new slots.
-const REPORT_DELAY: Duration = Duration::from_secs(3);
+pub const REPORT_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct InterimSuccessorPlanner {

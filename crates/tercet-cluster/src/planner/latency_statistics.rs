@@ -48,6 +48,8 @@ pub struct LatencyStatistics<'a> {
     min_threshold: Duration,
     /// The nodes that are above half of `threshold`.
     delayed_nodes: BTreeSet<NodeId>,
+    /// The nodes that have a share of the slots or can get one. Others stay in the topology for minutes.
+    needed_nodes: Vec<&'a ComputeNode>,
     topology: &'a Topology,
     liveness: &'a Liveness<'a>,
     /// Of the active nodes that are not slow.
@@ -88,7 +90,12 @@ impl<'a> LatencyStatistics<'a> {
             .map(|sample| sample.operation_rate);
         let delayed_samples =
             zones.values().flatten().filter(|sample| sample.is_slower_than(threshold / 2));
+        let preferred_nodes = topology.collect_preferred_nodes();
+        let needed_nodes = (topology.compute_nodes.iter()).filter(|(id, node)| {
+            !node.is_down && !node.is_draining || preferred_nodes.contains(id)
+        });
         Self {
+            needed_nodes: needed_nodes.map(|(_, node)| &**node).collect(),
             delayed_nodes: delayed_samples.map(|sample| sample.id).collect(),
             median_operation_rate: find_median(rates.clone()).unwrap_or(0),
             max_operation_rate: rates.max().unwrap_or(0),
@@ -119,14 +126,15 @@ impl<'a> LatencyStatistics<'a> {
         sample.operation_rate > MIN_BUSY_OPERATION_RATE.max(self.max_operation_rate)
     }
 
-    /// Whether the node is assigned slots of an absent node. Its report may not show their load yet.
+    /// Whether the node is assigned slots of an absent node, or preloads any. Its report may not show that load.
     /// For slots of a degraded node, see [`Self::has_slow_slots`].
     pub fn has_extra_slots(&self, sample: &NodeSample) -> bool {
         self.topology.slots.ranges().iter().any(|(_, placement)| {
             let source = placement.preferred_node;
-            placement.assigned_owner.node == sample.id
-                && source != sample.id
-                && !self.topology.compute_nodes[&source].is_degraded
+            placement.handoff.is_some_and(|handoff| handoff.target == sample.id)
+                || placement.assigned_owner.node == sample.id
+                    && source != sample.id
+                    && !self.topology.compute_nodes[&source].is_degraded
         })
     }
 
@@ -155,9 +163,11 @@ impl<'a> LatencyStatistics<'a> {
         })
     }
 
-    /// Nodes that are down count too, or a busy survivor would stand for its zone.
+    /// Unless the other zones agree, nodes that are down count too, or a busy survivor would stand for its zone.
     pub fn is_zone_majority(&self, count: usize, zone: &str) -> bool {
-        2 * count > self.topology.compute_nodes.values().filter(|node| node.zone == zone).count()
+        let is_zone_slow = self.zones[zone].iter().any(|sample| sample.is_zone_slow);
+        let nodes = self.needed_nodes.iter().filter(|node| node.zone == zone);
+        2 * count > nodes.filter(|node| !(is_zone_slow && node.is_down)).count()
     }
 
     /// Whether the nodes outside `zone` have capacity for its slots.
@@ -165,21 +175,31 @@ impl<'a> LatencyStatistics<'a> {
         let targets = self
             .iter_samples()
             .filter(|sample| sample.node.zone != zone && sample.node.is_active());
-        let nodes = self.topology.compute_nodes.values().filter(|node| !node.is_draining);
+        let nodes = self.needed_nodes.iter().filter(|node| !node.is_draining);
         2 * targets.clone().count() >= nodes.count() && !are_overloaded(targets, self.threshold)
     }
 
-    /// Whether few nodes are slow, no slot is moving, and the nodes have capacity.
+    /// Whether the node or one of its successors is claiming slots, which adds to its load for a moment.
+    pub fn has_pending_claim(&self, sample: &NodeSample) -> bool {
+        self.topology.slots.ranges().iter().any(|(_, placement)| {
+            let owner = placement.assigned_owner.node;
+            !placement.is_claimed()
+                && (owner == sample.id || sample.node.successors.contains(&owner))
+        })
+    }
+
+    /// Whether few nodes are slow, no other evacuation is in progress, and the nodes have capacity.
     pub fn can_evacuate_node(&self) -> bool {
         let (samples, nodes) = (self.iter_samples(), &self.topology.compute_nodes);
         let slow_samples =
             samples.clone().filter(|sample| sample.node.is_degraded || self.is_slow(sample));
         slow_samples.count() <= samples.clone().count().div_ceil(NODES_PER_SLOW_NODE)
             && !are_overloaded(samples, Duration::MAX)
-            && self.topology.slots.ranges().iter().all(|(_, placement)| {
-                placement.is_claimed()
-                    && placement.handoff.is_none()
-                    && nodes[&placement.assigned_owner.node].is_active()
+            && !self.topology.slots.ranges().iter().any(|(_, placement)| {
+                placement.handoff.is_some()
+                    && placement
+                        .advertised_owner
+                        .is_some_and(|owner| nodes[&owner.node].is_degraded)
             })
     }
 

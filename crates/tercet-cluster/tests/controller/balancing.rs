@@ -311,3 +311,47 @@ fn recovers_from_failures_with_5000_nodes() {
         run_phase(&mut cluster, name);
     }
 }
+
+#[test]
+fn zone_that_had_the_leader_gets_exactly_its_own_slots_back() {
+    let mut cluster = MockCluster::start(3, 3);
+    let (node, expected) = (cluster.get_owner(0), cluster.get_topology().get_advertised_ranges());
+    let own_slots = expected.iter().find(|&&(_, owner)| owner == node).unwrap().0;
+    // The node's slots are still loading, and so seem light.
+    for slot in SlotRange::ALL.iter().filter(|&slot| !own_slots.contains(slot)) {
+        set_slot_load(&mut cluster, slot, 0, 100_000);
+    }
+    cluster.get_node_mut(node).state = ProcessState::Killed;
+    cluster.run_for(SECOND);
+    cluster.replace_leader();
+    cluster.run_for(10 * SECOND);
+    cluster.restart_compute_node(node);
+    cluster.get_node_mut(node).loading_slot_count = 1;
+    cluster.run_for(100 * SECOND);
+    assert_eq!(cluster.get_topology().get_advertised_ranges(), expected);
+}
+
+#[test]
+fn node_that_returns_after_a_permanent_drain_gets_a_share_like_a_new_one() {
+    let mut cluster = MockCluster::start(6, 6);
+    let node = cluster.get_owner(0);
+    cluster.planner.request_removal(vec![node]);
+    cluster.run_until_stable();
+    cluster.run_for(10 * SECOND);
+    cluster.restart_compute_node(node);
+    assert!(cluster.run_until_stable() < 5 * SECOND);
+    assert_balanced(&cluster, "a return after a scale-in", 0.2, 4.0);
+}
+
+#[test]
+fn evacuated_node_does_not_prevent_balancing_among_others() {
+    let mut cluster = MockCluster::start(30, 6);
+    let (slow_node, busy_node) = (cluster.get_owner(8000), cluster.get_owner(0));
+    cluster.get_node_mut(slow_node).link_delay = SECOND / 25;
+    cluster.run_until(|cluster| cluster.count_slots(slow_node) == 0);
+    let slot_count = cluster.count_slots(busy_node);
+    (0..100).for_each(|slot| set_slot_load(&mut cluster, slot, 1000, 0));
+    cluster.assert_no_slot_moves(55 * SECOND);
+    cluster.run_for(20 * SECOND);
+    assert!(cluster.count_slots(busy_node) < slot_count);
+}

@@ -251,3 +251,68 @@ fn lets_clients_reconnect_before_slots_return_to_restarted_node() {
     cluster.assert_no_slot_moves(500 * MILLISECOND);
     assert!(cluster.run_until(|cluster| cluster.count_slots(node) > 0) < SECOND);
 }
+
+#[test]
+fn evacuates_slow_zone_although_nodes_have_recently_left() {
+    for scenario in ["scale-in", "replacement", "one node is down"] {
+        let mut cluster = start_upgraded_cluster(if scenario == "scale-in" { 12 } else { 6 });
+        let mut nodes = Vec::from_iter(cluster.get_topology().compute_nodes.keys().copied());
+        nodes.truncate(match scenario {
+            "scale-in" => 6,
+            "replacement" => 3,
+            _ => 1,
+        });
+        if scenario == "scale-in" {
+            cluster.planner.request_removal(nodes.clone());
+            cluster.run_until_stable();
+        }
+        for node in nodes {
+            cluster.get_node_mut(node).state = ProcessState::Killed;
+            if scenario == "replacement" {
+                cluster.add_compute_node(cluster.nodes[&node].zone);
+            }
+        }
+        cluster.run_for(10 * SECOND);
+        cluster.zone_delays.insert("a", 40 * MILLISECOND);
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.count_zone_slots("a"), 0, "{scenario}");
+    }
+}
+
+#[test]
+fn evacuates_slow_node_during_a_handoff_between_others() {
+    let mut cluster = start_upgraded_cluster(30);
+    cluster.add_data();
+    cluster.is_loading_stalled = true;
+    cluster.set_draining(cluster.get_owner(8000), true).unwrap();
+    cluster.run_for(SECOND);
+    let node = cluster.get_owner(0);
+    cluster.get_node_mut(node).link_delay = 40 * MILLISECOND;
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.get_placement(8000).handoff.is_some());
+    assert_eq!(cluster.count_slots(node), 0);
+}
+
+#[test]
+fn evacuation_that_found_cold_successors_is_repeated_once_they_are_warm() {
+    let mut cluster = start_upgraded_cluster(6);
+    let slot_count = cluster.count_zone_slots("a");
+    let set_targets = |cluster: &mut MockCluster, is_saturated, awaited_hot_key_count| {
+        for node in cluster.nodes.values_mut().filter(|node| node.zone != "a") {
+            (node.is_saturated, node.is_cold) = (is_saturated, is_saturated);
+            node.awaited_hot_key_count = awaited_hot_key_count;
+        }
+    };
+    cluster.zone_delays.insert("a", 40 * MILLISECOND);
+    // A second failure suggests that the keys do not fit, so the next attempt waits for its timer.
+    for expected in [0, slot_count] {
+        cluster.run_until(|cluster| cluster.count_zone_slots("a") == 0);
+        set_targets(&mut cluster, true, 0);
+        cluster.run_until(|cluster| cluster.count_zone_slots("a") == slot_count);
+        set_targets(&mut cluster, false, 1000);
+        cluster.assert_no_slot_moves(10 * SECOND);
+        set_targets(&mut cluster, false, 0);
+        cluster.run_for(5 * SECOND);
+        assert_eq!(cluster.count_zone_slots("a"), expected);
+    }
+}
