@@ -127,8 +127,7 @@ impl ClusterStatus {
             && self.cold_large_key_count + self.awaited_hot_key_count == 0
             && self.slot_counts.under_replicated == 0
             && self.controllers.iter().all(ControllerStatus::is_current)
-            && (self.storage_nodes.iter())
-                .all(|node| node.stale_slot_count == 0 && node.lagging_slot_count == 0)
+            && self.storage_nodes.iter().all(|node| node.state.is_retired() || node.is_usable())
     }
 }
 
@@ -331,6 +330,17 @@ pub struct StorageStatus {
     pub round_trip_ms: Option<f64>,
     #[serde(default)]
     pub wal_write_ms: Option<f64>,
+}
+
+impl StorageStatus {
+    /// Whether the node could take part in every commit and read while a peer is absent.
+    fn is_usable(&self) -> bool {
+        self.stale_slot_count == 0
+            && self.lagging_slot_count == 0
+            && self.digest_mismatch_count == 0
+            && !self.is_disk_full
+            && !self.has_blocked_io
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tercet_cluster::status::NodeState;
+use tercet_cluster::status::{NodeState, StorageStatus};
 use tercet_cluster::{ClientCommand, Placement, SlotLoad};
 use tercet_log::{NodeId, SLOT_COUNT};
 
@@ -289,5 +289,21 @@ fn restart_is_not_safe_while_a_successor_loads_hot_keys() {
         let expected = (count > 0).then_some("Hot keys that successors are loading: 1000.");
         assert_eq!(status.activities, expected.as_slice());
         assert_eq!(status.is_restart_safe(), count == 0);
+    }
+}
+
+#[test]
+fn restart_is_not_safe_beside_a_faulty_disk() {
+    let faults: [fn(&mut StorageStatus); 3] = [
+        |node| node.is_disk_full = true,
+        |node| node.has_blocked_io = true,
+        |node| node.digest_mismatch_count = 1,
+    ];
+    let status = MockCluster::start(3, 3).get_status();
+    assert!(status.is_restart_safe());
+    for inject_fault in faults {
+        let mut status = status.clone();
+        inject_fault(&mut status.storage_nodes[0]);
+        assert!(!status.is_restart_safe(), "{:?}", status.storage_nodes[0]);
     }
 }

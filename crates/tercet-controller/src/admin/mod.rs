@@ -21,6 +21,8 @@ pub use self::drain::{DrainArgs, run_drain};
 pub use self::replica_recovery::{RecoverReplicasArgs, run_recover_replicas};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The status can show a node as running for up to this long after its exit.
+const MAX_STATUS_AGE: Duration = Duration::from_millis(1500);
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(30);
 const FROZEN_NOTICE: &str =
     "Moves are frozen until `tercet resume-moves`: only failures and drains move slots.";
@@ -82,10 +84,13 @@ pub fn run_status(args: StatusArgs) -> anyhow::Result<()> {
 
 pub fn run_check_restart(args: ConnectionArgs) -> anyhow::Result<()> {
     run_command(args, async |admin| {
-        let status = admin.get_status().await?;
-        let reasons = [&status.problems[..], &status.activities].concat().join(" ");
-        let reasons = if reasons.is_empty() { "A move of slots is due." } else { &reasons };
-        ensure!(status.is_restart_safe(), "the cluster is not stable yet. {reasons}");
+        for delay in [Duration::ZERO, MAX_STATUS_AGE] {
+            sleep(delay).await;
+            let status = admin.get_status().await?;
+            let reasons = [&status.problems[..], &status.activities].concat().join(" ");
+            let reasons = if reasons.is_empty() { "A move of slots is due." } else { &reasons };
+            ensure!(status.is_restart_safe(), "the cluster is not stable yet. {reasons}");
+        }
         Ok("One node can be restarted.".to_owned())
     })
 }

@@ -97,6 +97,8 @@ fn restart_check_fails_while_a_controller_or_storage_node_is_down() {
     for (role, problem) in [(Role::Controller, "Controllers down"), (Role::Storage, "nodes down")] {
         let node = cluster.find_nodes(role)[0];
         cluster.kill(node);
+        let output = cluster.build_command(&["check-restart"]).output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "directly after the exit of a {role:?}");
         wait_for_check(&cluster, 1, problem);
         cluster.restart(node);
         wait_for_check(&cluster, 0, "One node can be restarted.");
