@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use tercet_cluster::planner::{PLAN_INTERVAL, Planner, PlannerConfig};
 use tercet_cluster::{
-    ClientCommand, ClusterId, ClusterState, Command, CommandResult, LeaderCommand, Topology,
+    ClientCommand, ClusterId, ClusterState, ClusterStatus, Command, CommandResult, LeaderCommand,
+    Topology,
 };
 use tercet_log::{Incarnation, NodeId};
 use tercet_wire::ClusterVersion;
@@ -36,6 +37,10 @@ impl ControllerHost {
 
     pub fn topology(&self) -> &Arc<Topology> {
         self.state.topology()
+    }
+
+    pub fn get_status(&self) -> Option<ClusterStatus> {
+        Some(self.planner.as_ref()?.get_status(self.topology(), String::new(), Vec::new()))
     }
 
     pub fn crash(&mut self) {

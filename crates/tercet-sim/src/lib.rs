@@ -44,6 +44,7 @@ pub fn run_seed(seed: u64, fault_duration: Duration) -> Statistics {
 
     let max_recovery_time = simulation.wait_for_writes();
     simulation.verify_replicas();
+    simulation.verify_stability();
 
     for storage in simulation.storage_hosts.values() {
         storage.collect_statistics(&mut simulation.context);

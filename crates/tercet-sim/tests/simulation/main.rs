@@ -1,6 +1,7 @@
 //! Random seeds, and scripted interleavings that random search is unlikely to reach.
 
 mod detection;
+mod latency;
 mod recovery;
 mod replica_reads;
 mod seeds;
