@@ -23,6 +23,7 @@ use crate::node::Node;
 use crate::replica_endpoint::advertise_port;
 use crate::replication::{read_clocks, read_time};
 use crate::server::{ClientListener, accept_peers};
+use crate::session::run_request_rounds;
 use crate::slow_replica_reads::detect_slow_replica_reads;
 use crate::statistics::Total;
 use crate::tracking::TrackingLimits;
@@ -73,6 +74,7 @@ pub(crate) fn spawn_tasks(
         client_listener.replica_port,
     ));
     spawn_local(node.watch_intermediaries());
+    spawn_local(run_request_rounds(node));
     spawn_local(accept_peers(node, bus_listener, event_loops.clone()));
     spawn_local(client_listener.run(worker, event_loops, isolation_sender.subscribe()));
     spawn_local(detect_isolation(node, isolation_sender));

@@ -16,6 +16,7 @@ mod overload;
 mod profile;
 mod refusal;
 mod reload;
+mod repeats;
 mod replay;
 mod replica;
 mod retry_window;
@@ -33,6 +34,7 @@ pub use self::profile::*;
 pub(crate) use self::refusal::RefusalContext;
 pub use self::refusal::{RefusedRequest, RequestHistory};
 pub use self::reload::*;
+pub use self::repeats::{ClaimedRequests, LoneMulti, RequestHasher, SlotDoubts, UndeliveredWrites};
 pub use self::replay::{ConnectionLoss, ReplayRule};
 pub use self::replica::*;
 pub use self::retry_window::{

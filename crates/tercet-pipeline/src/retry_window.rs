@@ -1,7 +1,7 @@
 //! Refuses writes briefly after a slot has recovered from a failure, while a library's retries arrive.
 //!
-//! A retry looks like a new write, but it may repeat a write that the former owner has executed,
-//! follow a later write of its caller, or be a transaction whose WATCH was lost. No library repeats
+//! The retry of a write that has not executed is [not in doubt](crate::repeats), but with some libraries it
+//! may follow a later write of its caller, or be a transaction whose WATCH was lost. No library repeats
 //! `UNKNOWNOUTCOME`, so that reply ends all retries before writes resume.
 //!
 //! Only the slot's owner refuses. Other nodes redirect, which is how the client learns the new map.
@@ -69,7 +69,7 @@ pub struct SlotRecovery {
 }
 
 impl SlotRecovery {
-    fn get_time(self) -> Option<Time> {
+    pub(crate) fn get_time(self) -> Option<Time> {
         self.takeover_time.max(self.outage_end)
     }
 }

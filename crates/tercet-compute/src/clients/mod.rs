@@ -14,7 +14,7 @@ use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use tercet_commands::{CommandSpec, get_all_commands};
 use tercet_log::Time;
-use tercet_pipeline::{ClientIdentity, ClientProfile, Outcome, ReportedSlots};
+use tercet_pipeline::{ClientIdentity, ClientProfile, Outcome, ReportedSlots, UndeliveredWrites};
 use tercet_resp::{Protocol, ReplyWriter};
 
 pub(crate) use self::description::describe_client;
@@ -148,6 +148,8 @@ pub(crate) struct Client {
     /// Set for a tunnel.
     pub outcome_format: AtomicCell<Option<OutcomeFormat>>,
     /// The reports that wait for the end of a pipeline.
+    pub undelivered_writes: Mutex<UndeliveredWrites>,
+    pub has_undelivered_writes: AtomicBool,
     move_reports: Mutex<VecDeque<Arc<MoveReport>>>,
     has_move_reports: AtomicBool,
     mailbox: Mutex<Mailbox>,
@@ -397,6 +399,8 @@ impl Clients {
             subscription_bytes: AtomicUsize::new(0),
             redirect_deadline: AtomicCell::new(Time(0)),
             outcome_format: AtomicCell::new(None),
+            undelivered_writes: Mutex::default(),
+            has_undelivered_writes: AtomicBool::new(false),
             move_reports: Mutex::default(),
             has_move_reports: AtomicBool::new(false),
             mailbox: Mutex::default(),

@@ -47,11 +47,16 @@ impl ServerContext<'_> {
         access: Access,
         commands: &[&[OwnedCommand]],
     ) -> CommandResult {
-        let mut locked = self.session.acquire_slot(slot, access, commands, false).await?;
-        if !locked.table.is_fully_resident() {
-            locked = Box::pin(self.fetch_declared_keys(locked, access, commands)).await?;
+        let mut admission = match self.session.acquire_slot(slot, access, commands, false).await {
+            Ok(locked) if !locked.table.is_fully_resident() => {
+                Box::pin(self.fetch_declared_keys(locked, access, commands)).await
+            }
+            admission => admission,
+        };
+        if access != Access::Read {
+            admission = self.session.check_repeated_write(slot, commands, admission);
         }
-        self.execution.attach_slot(locked, read_clocks());
+        self.execution.attach_slot(admission?, read_clocks());
         Ok(())
     }
 

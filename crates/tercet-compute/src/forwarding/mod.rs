@@ -58,10 +58,13 @@ pub(crate) struct Request {
     pub has_typed_outcomes: bool,
     /// See [`OwnerBehaviour`].
     pub awaits_loads: bool,
+    /// Unused.
     pub scatters_retries: bool,
     /// The sender, and the slots that need a retry window if it fails.
     pub guarded_slots: Option<(NodeId, Vec<Slot>)>,
     pub expects_valkey_json: bool,
+    /// See [`OwnerBehaviour`].
+    pub repeats_writes: bool,
 }
 
 /// Whether the process that `peer` describes is down or replaced.
@@ -76,7 +79,7 @@ impl Request {
         OwnerBehaviour {
             retry_window,
             awaits_loads: self.awaits_loads,
-            scatters_retries: self.scatters_retries,
+            repeats_writes: self.repeats_writes || !retry_window.is_zero(),
         }
     }
 

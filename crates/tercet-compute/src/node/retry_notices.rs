@@ -1,24 +1,28 @@
 //! Tells a slot's owner of the retries that a failure elsewhere causes, so that it can
 //! [refuse them](tercet_pipeline::PipelineState::is_in_retry_window).
 
+use std::collections::BTreeSet;
 use std::future::pending;
 use std::io;
 use std::io::ErrorKind::ConnectionRefused;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tercet_cluster::{ComputeNode, Topology};
+use tercet_commands::CommandResult;
 use tercet_log::{NodeId, SLOT_COUNT, Slot, Time};
 use tercet_net::{Connection, Service};
-use tercet_pipeline::{ConnectionLoss, SCATTER_REPORT_TIMEOUT};
+use tercet_pipeline::{ConnectionLoss, LoneMulti, SCATTER_REPORT_TIMEOUT};
 use tercet_wire::ClusterVersion;
 use tokio::time::timeout;
 
 use super::Node;
 use crate::forwarding::has_failed;
 use crate::ownership::RetryNotices;
-use crate::replication::read_time;
+use crate::replication::{REQUEST_REPORT_VERSION, read_time};
 
 /// An earlier release closes the connection, which looks like a crash.
 const RETRY_NOTICE_VERSION: ClusterVersion = ClusterVersion(6);
@@ -31,6 +35,8 @@ pub(crate) enum NoticeRequest {
     ReportScatter(Slot),
     /// Answered when the node exits without leaving a request unanswered.
     AwaitExit,
+    /// See [`LoneMulti`]. Needs [`REQUEST_REPORT_VERSION`].
+    ReportLoneMulti,
 }
 
 impl Node {
@@ -65,6 +71,9 @@ impl Node {
                 self.ownership.recoveries.record_scatter(slot, read_time())
             }
             NoticeRequest::ReportScatter(_) => return Err(io::ErrorKind::InvalidData.into()),
+            NoticeRequest::ReportLoneMulti => {
+                self.get_retry_notices().lone_multi.store(LoneMulti(read_time()))
+            }
             NoticeRequest::AwaitExit => tokio::select! {
                 _ = has_exited.wait_for(|&has_exited| has_exited) => {}
                 result = connection.receive() => return result,
@@ -100,6 +109,43 @@ impl Node {
         false
     }
 
+    /// The result for a [`LoneMulti`] that came at `arrival`, once the other nodes know of it.
+    pub fn poll_lone_multi(&'static self, arrival: Time) -> Poll<CommandResult> {
+        if self.network.get_cluster_version() < REQUEST_REPORT_VERSION {
+            return Poll::Ready(Ok(()));
+        }
+        let (notices, now) = (self.get_retry_notices(), read_time());
+        let mut report = notices.lone_multi_report.lock();
+        match *report {
+            Some((_, None)) => return Poll::Pending,
+            Some((time, Some(has_failed_peer))) if arrival <= time + SCATTER_REPORT_TIMEOUT => {
+                let error = LoneMulti(now)
+                    .find_error(has_failed_peer, self.continuity.takeover_time.load());
+                return Poll::Ready(error.map_or(Ok(()), Err));
+            }
+            _ => *report = Some((now, None)),
+        }
+        notices.lone_multi.store(LoneMulti(now));
+        tokio::spawn(async move {
+            let topology = self.controller.get_topology();
+            let owners =
+                topology.slots.ranges().iter().filter_map(|range| range.1.advertised_owner);
+            let owners = BTreeSet::from_iter(owners.map(|owner| owner.node));
+            let peers = topology.compute_nodes.iter().filter(|&(id, peer)| {
+                *id != self.ownership.node_id && (peer.is_active() || owners.contains(id))
+            });
+            let requests = peers.map(|(_, peer)| {
+                let request =
+                    self.send_notice_request(&peer.bus_address, NoticeRequest::ReportLoneMulti);
+                timeout(SCATTER_REPORT_TIMEOUT, request)
+            });
+            let has_failed_peer =
+                join_all(requests).await.iter().any(|result| !matches!(result, Ok(Ok(()))));
+            *notices.lone_multi_report.lock() = Some((now, Some(has_failed_peer)));
+        });
+        Poll::Pending
+    }
+
     /// Keeps one task, on the current runtime, for each intermediary.
     pub async fn watch_intermediaries(&'static self) {
         let notices = self.get_retry_notices();
@@ -124,7 +170,9 @@ impl Node {
         let entry = self.get_retry_notices().intermediaries.lock().remove(&id);
         let (slots, now) = (entry.expect("only this task removes it").0, read_time());
         if end != PeerEnd::Exit {
-            for slot in slots.into_affected_slots(now) {
+            let (slots, requests) = slots.into_affected(now);
+            self.ownership.doubts.add_writes(&requests);
+            for slot in slots {
                 self.ownership.recoveries.record_past_outage(slot, end == PeerEnd::Silence, now);
             }
         }

@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep};
 
 use super::Ownership;
+use super::doubts::DoubtCollector;
 use super::drain::{Drain, ReleaseDelays, wait_for_last_commit};
 use super::growth::GrowthTracker;
 use super::operations::OperationQueue;
@@ -64,6 +65,7 @@ pub(super) struct Manager {
     loads: JoinSet<Outcome>,
     growth: GrowthTracker,
     takeovers: TakeoverRecorder,
+    doubts: DoubtCollector,
     pub stalled_slots: watch::Sender<Vec<SlotRange>>,
 }
 
@@ -89,6 +91,7 @@ impl Manager {
             loads: JoinSet::new(),
             growth: GrowthTracker::new(),
             takeovers: TakeoverRecorder::new(shared.recoveries.clone(), shared.incarnation),
+            doubts: DoubtCollector::new(shared),
             stalled_slots: watch::Sender::default(),
         }
     }
@@ -180,6 +183,7 @@ impl Manager {
 
     fn handle_claim_event(&mut self, event: ClaimEvent) {
         match event {
+            ClaimEvent::Requests(replica, answer) => self.doubts.handle_answer(replica, *answer),
             ClaimEvent::Recovered { slot, epoch, adopted } => {
                 self.lifecycle.handle_recovered(slot, epoch, adopted);
             }
@@ -254,6 +258,7 @@ impl Manager {
         for claim in &actions.claims {
             tracing::info!(slots = %claim.slots, epoch = %claim.epoch, "claiming slots");
             self.takeovers.handle_claim(claim);
+            self.doubts.handle_claim(claim, &self.controller.get_topology());
             self.logs.extend(claim.slots.iter().zip(self.replicator.claim(claim)));
         }
         self.replicator.promote_learners(&actions.promotions);
@@ -276,7 +281,10 @@ impl Manager {
         let log = self.logs[&slot].clone();
         match operation {
             TableOperation::Install(_) => {}
-            TableOperation::Serve => self.takeovers.handle_service_start(slot, read_time()),
+            TableOperation::Serve => {
+                self.takeovers.handle_service_start(slot, read_time());
+                self.doubts.finish_claim(slot);
+            }
             TableOperation::Remove => slots.announce_removal(slot),
         }
         let run = async move {

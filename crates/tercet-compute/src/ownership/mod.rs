@@ -1,5 +1,6 @@
 //! Claims and hands off slots.
 
+mod doubts;
 mod drain;
 mod growth;
 mod manager;
@@ -20,6 +21,7 @@ use tercet_log::{Incarnation, NodeId};
 use tercet_net::Network;
 use tokio::time::{sleep, timeout};
 
+use self::doubts::Doubts;
 use self::drain::ReleaseDelays;
 use self::manager::Manager;
 use self::recoveries::Recoveries;
@@ -54,6 +56,7 @@ pub struct Ownership {
     pub(crate) served_epochs: Arc<ServedEpochs>,
     pub(crate) release_delays: Arc<ReleaseDelays>,
     pub(crate) recoveries: Arc<Recoveries>,
+    pub(crate) doubts: Arc<Doubts>,
     pub(crate) follower_ports: Arc<FollowerPorts>,
 }
 
@@ -86,6 +89,8 @@ pub async fn start(
     let (replicator, claim_events) =
         Replicator::start(network.clone(), identity, config, &event_loops)?;
     replicator.register_metrics(registry);
+    // The first claims need the replicas' answers too.
+    replicator.start_request_round(&[]);
     let loop_load = Arc::<AtomicCell<LoopLoad>>::default();
     let clients = (network, controller.clone());
     let (residency, demands) =
@@ -99,6 +104,7 @@ pub async fn start(
         served_epochs: Arc::default(),
         release_delays: Arc::default(),
         recoveries: Arc::default(),
+        doubts: Arc::new(Doubts::new(replicator.clone())),
         follower_ports: Arc::new(FollowerPorts::new(node_id)),
     };
     let manager = Manager::new(&ownership, controller.clone(), slots.clone());

@@ -13,7 +13,9 @@ use std::time::Duration;
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tercet_log::message::{Hello, ReplicaMessage, SlotProgress, WriterMessage};
+use tercet_log::message::{
+    Hello, ReplicaMessage, RequestDigest, SlotProgress, StoredDoubt, WriterMessage,
+};
 use tercet_log::writer::{
     Claim, Event, OutgoingNotice, ReplicaSetKey, SlotStatus, Writer, build_replica_set_key,
 };
@@ -31,7 +33,7 @@ use super::capacity_gate::CapacityGate;
 use super::send_timer::{MessageKind, SendTimer};
 use super::staging::{BatchState, StagedBatch, Staging};
 use super::storage_time::STORAGE_CLOCKS;
-use super::{ClaimEvent, SlotLog, read_storage_time_ms, read_time};
+use super::{ClaimEvent, REQUEST_REPORT_VERSION, SlotLog, read_storage_time_ms, read_time};
 use crate::event_loops::{EventLoops, run_in_spare_time};
 
 /// From this version on, storage nodes accept [`WriterMessage::PackedAppend`].
@@ -165,6 +167,24 @@ impl Appender {
             BatchState::Due => self.request_flush(),
             BatchState::Full => self.flush_staging(),
         }
+    }
+
+    #[inline]
+    pub fn report_request(&self, request: RequestDigest) {
+        self.staging.push_request(request);
+    }
+
+    pub fn store_doubts(&self, doubts: &[StoredDoubt]) {
+        self.state.lock().writer.store_doubts(doubts);
+    }
+
+    pub fn start_request_round(&self, undelivered: &[RequestDigest]) {
+        self.update_state(|state, _| {
+            state.append_staged_records(&self.staging);
+            if self.network.get_cluster_version() >= REQUEST_REPORT_VERSION {
+                state.writer.start_request_round(undelivered);
+            }
+        });
     }
 
     pub fn request_flush(&self) {
@@ -399,34 +419,47 @@ impl Appender {
             let open_sender = sender.as_mut().ok_or(io::ErrorKind::BrokenPipe)?;
             let mut result = ready!(pin!(open_sender.flush()).poll(&mut Context::from_waker(task)));
             if result.is_ok() {
-                let Some((message, is_queued)) = self.poll_message(node) else {
+                let (report, message) = self.poll_messages(node);
+                if report.is_none() && message.is_none() {
                     return Poll::Pending;
-                };
-                result = is_queued
-                    .then(|| run_in_spare_time(|| open_sender.enqueue_compressed(&message)))
-                    .flatten()
-                    .unwrap_or_else(|| open_sender.enqueue(&message));
+                }
+                result = report.map_or(Ok(()), |report| open_sender.enqueue(&report));
+                if let (Ok(()), Some((message, is_queued))) = (&result, message) {
+                    result = is_queued
+                        .then(|| run_in_spare_time(|| open_sender.enqueue_compressed(&message)))
+                        .flatten()
+                        .unwrap_or_else(|| open_sender.enqueue(&message));
+                }
             }
             result.inspect_err(|_| *sender = None)?;
         }
         Poll::Ready(Ok(()))
     }
 
-    /// Also returns whether records queue, so that compression may help.
-    fn poll_message(&self, node: NodeId) -> Option<(WriterMessage, bool)> {
+    /// A report of requests, and the next other message with whether records queue, so that compression may help.
+    fn poll_messages(
+        &self,
+        node: NodeId,
+    ) -> (Option<WriterMessage>, Option<(WriterMessage, bool)>) {
         let mut state = self.state.lock();
-        let (message, is_local) =
-            (state.writer.poll_message(node)?, state.local_nodes.contains(&node));
+        let (report, message) =
+            (state.writer.take_request_report(node), state.writer.poll_message(node));
+        let Some(message) = message else { return (report, None) };
+        let is_local = state.local_nodes.contains(&node);
         let is_queued = state.mean_commit_latency >= MIN_COMPRESSION_LATENCY
             || state.writer.count_isolated_slots() >= MIN_COMPRESSION_SLOT_COUNT;
         drop(state);
         let is_packed = !is_local && self.network.get_cluster_version() >= PACKED_APPEND_VERSION;
-        Some((if is_packed { message.pack_records() } else { message }, is_queued))
+        (report, Some((if is_packed { message.pack_records() } else { message }, is_queued)))
     }
 
     async fn receive_messages(&self, mut receiver: Receiver, node: NodeId) -> io::Result<()> {
         loop {
             let message = receiver.receive().await?;
+            if let ReplicaMessage::Requests(requests) = message {
+                self.send_event(ClaimEvent::Requests(node, requests));
+                continue;
+            }
             if let ReplicaMessage::Promised { .. } = message {
                 let is_clock_slow = STORAGE_CLOCKS.lock().is_clock_slow(node) == Some(true);
                 self.state.lock().writer.set_clock_slow(node, is_clock_slow);
@@ -461,7 +494,9 @@ impl Appender {
 impl State {
     fn append_staged_records(&mut self, staging: &Staging) {
         let now = read_time();
-        staging.take_records(&mut self.batch, |records| self.writer.append_batch(&records, now));
+        let requests = staging
+            .take_records(&mut self.batch, |records| self.writer.append_batch(&records, now));
+        self.writer.report_requests(requests);
     }
 
     #[inline]

@@ -23,12 +23,13 @@ use prometheus_client::registry::Registry;
 use tercet_cluster::Topology;
 pub use tercet_log::lease_holder::ClockReading;
 use tercet_log::lease_holder::ReadMode;
-use tercet_log::message::{HandoffNotice, Hello};
+use tercet_log::message::{FencedRequests, HandoffNotice, Hello, RequestDigest, StoredDoubt};
 pub use tercet_log::writer::SlotStatus;
 use tercet_log::writer::{Claim, OutgoingNotice};
 use tercet_log::{Epoch, HostId, Incarnation, LogPosition, NodeId, Slot, SlotRange, Time};
 use tercet_net::threads::spawn_runtime;
 use tercet_net::{Network, Service, clock};
+use tercet_wire::ClusterVersion;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -46,6 +47,8 @@ pub use self::storage_time::{read_storage_time_ms, read_timestamp_ms, track_cont
 use crate::config::{self, ComputeConfig};
 use crate::event_loops::{EventLoops, run_polling_task};
 
+/// From this version on, replicas keep the digests of clients' writes.
+pub(crate) const REQUEST_REPORT_VERSION: ClusterVersion = ClusterVersion(7);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 
 pub fn read_time() -> Time {
@@ -57,8 +60,10 @@ pub fn read_clocks() -> ClockReading {
 }
 
 /// The progress of one slot's claim.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum ClaimEvent {
+    /// A replica's answer to a fence. Those of a quorum precede `Recovered`.
+    Requests(NodeId, Box<FencedRequests>),
     /// The log up to `adopted`, and this epoch's start after it, are committed.
     Recovered {
         slot: Slot,
@@ -222,6 +227,20 @@ impl Replicator {
             self.shared.appender.promote_learner(range, epoch);
         }
         self.shared.leases.promote_learner(slots);
+    }
+
+    /// Call before the write with this digest executes.
+    #[inline]
+    pub fn report_request(&self, request: RequestDigest) {
+        self.shared.appender.report_request(request);
+    }
+
+    pub fn store_doubts(&self, doubts: &[StoredDoubt]) {
+        self.shared.appender.store_doubts(doubts);
+    }
+
+    pub fn start_request_round(&self, undelivered: &[RequestDigest]) {
+        self.shared.appender.start_request_round(undelivered);
     }
 
     pub fn send_notice(&self, notice: &OutgoingNotice) {

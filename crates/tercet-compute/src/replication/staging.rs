@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
+use tercet_log::message::RequestDigest;
 use tercet_log::writer::FRAGMENT_LENGTH;
 use tercet_log::{Lsn, Record, RecordBatch, RecordHeader, Slot, Time};
 use tercet_prefetch::{CACHE_LINE_BYTES, Lookahead, prefetch_bytes_for_write, prefetch_value};
@@ -59,6 +60,7 @@ struct Shard {
     records: Vec<StagedRecord>,
     small_records: Vec<u8>,
     large_records: Vec<Record>,
+    requests: Vec<RequestDigest>,
     record_bytes: usize,
     start_time: Time,
 }
@@ -71,6 +73,7 @@ pub(super) struct Staging {
 #[derive(Default)]
 pub(super) struct StagedBatch {
     records: Vec<StagedRecord>,
+    requests: Vec<RequestDigest>,
     spare_shards: Vec<Shard>,
 }
 
@@ -112,6 +115,12 @@ impl Staging {
         }
     }
 
+    /// It starts no batch, and so leaves with the next record or round.
+    #[inline]
+    pub fn push_request(&self, request: RequestDigest) {
+        self.shards[self.get_own_index()].lock().requests.push(request);
+    }
+
     pub fn inspect_own_batch(&self) -> Option<(usize, Time)> {
         let shard = self.shards[self.get_own_index()].lock();
         (!shard.records.is_empty()).then_some((shard.records.len(), shard.start_time))
@@ -127,9 +136,14 @@ impl Staging {
         THREAD_INDEX.with(|index| index % self.shards.len())
     }
 
-    /// Passes all records to `append`, in the order of slot and LSN.
-    pub fn take_records(&self, batch: &mut StagedBatch, mut append: impl FnMut(RecordBatch)) {
-        let StagedBatch { records, spare_shards } = batch;
+    /// Passes all records to `append`, in the order of slot and LSN. Returns the requests, by slot.
+    pub fn take_records<'a>(
+        &self,
+        batch: &'a mut StagedBatch,
+        mut append: impl FnMut(RecordBatch),
+    ) -> &'a [RequestDigest] {
+        let StagedBatch { records, requests, spare_shards } = batch;
+        requests.clear();
         spare_shards.resize_with(self.shards.len(), Shard::default);
         // A slot's consecutive records can be in different shards. Holding all locks at once keeps
         // a record from being taken without its predecessor.
@@ -150,7 +164,10 @@ impl Staging {
             shard.small_records.clear();
             shard.small_records.shrink_to(MAX_RETAINED_BYTES);
             shard.record_bytes = 0;
+            requests.append(&mut shard.requests);
         }
+        requests.sort_unstable_by_key(|request| request.slot);
+        requests
     }
 }
 

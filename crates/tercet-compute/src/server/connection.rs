@@ -143,12 +143,12 @@ impl Connection {
             output if output.len() > MAX_UNDIVIDED_BYTES => &output[..MAX_WRITE_BYTES],
             output => output,
         };
-        if !output.is_empty()
-            && let length @ 1.. = self.transport.send(output)?
-        {
+        let length = if output.is_empty() { 0 } else { self.transport.send(output)? };
+        if length > 0 {
             session.consume_output(length);
             (self.has_sent_output, self.has_unacknowledged_input) = (true, false);
         }
+        session.update_undelivered_writes(length > 0);
         let is_writable = self.transport.flush()?;
         if session.is_killed() || (is_writable && session.is_finished()) {
             return Ok(TurnEnd::Close);

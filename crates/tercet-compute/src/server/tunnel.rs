@@ -72,14 +72,20 @@ async fn serve_tunnel(worker: &'static Worker, mut connection: Connection) {
     let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     let mut last_send_time = None;
     while let Ok(mut request) = accept_request(&mut connection, last_send_time).await {
-        if let Some((sender, slots)) = request.guarded_slots.take() {
-            worker.node.ownership.recoveries.notices.record_intermediary(sender, slots);
-        }
+        let notices = &worker.node.ownership.recoveries.notices;
+        let sender = request.guarded_slots.take().map(|(sender, slots)| {
+            notices.record_intermediary(sender, slots);
+            sender
+        });
         let (remote, role) = (request.client_address, EndpointRole::Primary);
         let endpoints = Endpoints { remote, local: remote, file_descriptor: -1, role };
         let mut session = Session::new(worker, endpoints, None, waker.clone());
         session.adopt_client(&request);
         let result = execute_commands(&mut session, &request.commands, &mut connection).await;
+        if result.is_ok() {
+            let requests = session.get_client().undelivered_writes.lock().take_all();
+            sender.inspect(|&sender| notices.record_requests(sender, requests));
+        }
         session.close().await;
         let Ok(send_time) = result else { return };
         last_send_time = Some(send_time);
@@ -213,6 +219,7 @@ mod tests {
                 awaits_loads: false,
                 scatters_retries: false,
                 guarded_slots: None,
+                repeats_writes: false,
                 expects_valkey_json: false,
             };
             sender.send(&request).await.unwrap();

@@ -125,6 +125,7 @@ impl Session {
     /// The client will send nothing more, but the socket may still have input.
     pub fn handle_hangup(&self) {
         self.client.mark_input_closed();
+        self.abandon_undelivered_writes();
     }
 
     pub fn handle_reset(&self) {

@@ -123,6 +123,14 @@ impl Batch {
         if state.must_hold_write(spec, slot, later_input, self.arrival.monotonic) {
             return Ok(Dispatch::Wait(WaitReason::Retry));
         }
+        if state.client.get_profile().repeats_multi_alone
+            && replies.is_empty()
+            && state
+                .poll_torn_transaction(spec, slot, later_input, self.arrival.monotonic)?
+                .is_pending()
+        {
+            return Ok(Dispatch::Wait(WaitReason::Retry));
+        }
         replies.order.start_request(state.pipeline.get_history(state.client.get_profile()));
         if state.replica.is_some()
             && let Some(dispatch) =

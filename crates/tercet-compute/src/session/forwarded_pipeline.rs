@@ -26,6 +26,7 @@ use super::parking::expects_redirects;
 use crate::forwarding::{
     OutcomeFormat, Request, SILENCE_TIMEOUT, TYPED_OUTCOME_VERSION, Tunnel, has_failed,
 };
+use crate::replication::REQUEST_REPORT_VERSION;
 use crate::replication::{read_clocks, read_time};
 
 /// Replies of this size are sent before more are received.
@@ -211,7 +212,14 @@ impl SessionState {
         if self.poll_hangup() {
             return Ok(None);
         }
-        let behaviour = self.pipeline.get_owner_behaviour(self.client.get_profile());
+        let mut behaviour = self.pipeline.get_owner_behaviour(self.client.get_profile());
+        // The owner may know no digests yet.
+        if behaviour.repeats_writes
+            && self.node.network.get_cluster_version() < REQUEST_REPORT_VERSION
+        {
+            behaviour.retry_window =
+                behaviour.retry_window.max(std::time::Duration::from_millis(2500));
+        }
         let request = Request {
             client_address: self.client.endpoints.remote,
             user_name: self.user.name.clone(),
@@ -221,10 +229,11 @@ impl SessionState {
             commands: commands.into(),
             retry_window_ms: behaviour.retry_window.as_millis() as u32,
             awaits_loads: behaviour.awaits_loads,
-            scatters_retries: behaviour.scatters_retries,
+            scatters_retries: false,
+            repeats_writes: behaviour.repeats_writes,
             has_typed_outcomes: format == OutcomeFormat::Typed,
             guarded_slots: Some((self.node.ownership.node_id, written_slots))
-                .filter(|(_, slots)| !behaviour.retry_window.is_zero() && !slots.is_empty()),
+                .filter(|(_, slots)| behaviour.repeats_writes && !slots.is_empty()),
             expects_valkey_json: self.expects_valkey_json(),
         };
         let connection = &mut tunnel.connection;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use quanta::Instant;
 use tercet_commands::{CommandSpec, Outcome};
 use tercet_log::Slot;
-use tercet_pipeline::SlotScope;
+use tercet_pipeline::{RequestHasher, SlotScope};
 use tercet_prefetch::PrefetchQueue;
 
 use super::disconnection::may_overwrite;
@@ -120,7 +120,17 @@ impl Batch {
             return None;
         }
         let mut execution = state.create_execution(self.now, state.may_read_committed(spec));
+        let request = (access != Access::Read && state.may_repeat_writes()).then(|| {
+            let mut hasher = RequestHasher::default();
+            hasher.add_command(spec, arguments);
+            hasher.finish(slot)
+        });
         let cost = self.attach_slot(state, &mut execution, spec, slot, arguments)?;
+        if request.is_some_and(|request| {
+            node.ownership.doubts.refuses_write(request, false, self.arrival.monotonic)
+        }) {
+            return None;
+        }
         let offset = replies.get_offset();
         let mut reply = replies.get_writer(state.protocol);
         if spec.is_pure_read() {
@@ -136,6 +146,7 @@ impl Batch {
             _ = execution.finish();
             return fetch.map(Dispatch::FetchPending);
         }
+        request.inspect(|&request| state.report_write(request, self.now.monotonic));
         state.track_keys(&mut execution, spec, arguments);
         let duration = self.end_command();
         let encoded = &reply.buffer[offset..];

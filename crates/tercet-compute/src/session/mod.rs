@@ -22,6 +22,7 @@ mod parking;
 mod pipeline_end;
 mod publishing;
 mod refusals;
+mod repeated_writes;
 mod replica_read;
 mod replies;
 mod request_timer;
@@ -50,6 +51,7 @@ use self::dispatch::{Batch, Dispatch};
 use self::memory_account::MemoryAccount;
 use self::operation::{Completion, Operation};
 pub(crate) use self::refusals::find_command_scope;
+pub(crate) use self::repeated_writes::run_request_rounds;
 use self::replies::ReplyQueue;
 use self::request_timer::RequestTimer;
 use self::reroute::Reroute;
@@ -643,6 +645,7 @@ impl Session {
     /// Operations are never cancelled, since a script may be half executed; they notice the closed
     /// connection wherever they can stop.
     pub async fn close(&mut self) {
+        self.abandon_undelivered_writes();
         self.client.kill();
         let mut state = match self.operation.take() {
             Some(operation) => operation.await.state,

@@ -373,6 +373,11 @@ impl ReplyQueue {
         !self.pending.is_empty()
     }
 
+    #[inline]
+    pub fn count_pending_commits(&self) -> usize {
+        self.pending.len()
+    }
+
     /// Whether a pending reply may reveal a write that has not committed.
     #[inline]
     pub fn has_uncommitted_replies(&self) -> bool {

@@ -13,6 +13,18 @@ use crate::replica_endpoint::EndpointRole;
 use crate::replication::read_time;
 use crate::slots::Access;
 
+/// Whether a retry of `commands` is harmless, and better than an error.
+pub(super) fn are_repeatable_scripts(commands: &[&[OwnedCommand]]) -> bool {
+    let is_repeatable = |command: &OwnedCommand| {
+        matches!(
+            command.spec.handler,
+            Handler::Server(ServerCommand::Eval | ServerCommand::EvalSha)
+        ) && command.spec.get_keys(&command.get_arguments()).any(marks_repeatable_script)
+    };
+    let mut commands = commands.iter().copied().flatten().peekable();
+    commands.peek().is_some() && commands.all(is_repeatable)
+}
+
 impl SessionState {
     #[inline]
     pub(super) fn get_failover_retry(&self) -> FailoverRetry {
@@ -22,10 +34,21 @@ impl SessionState {
     /// Whether a write for `slot` may be a retry, and so must be neither executed nor forwarded.
     #[inline]
     pub(super) fn is_in_retry_window(&mut self, slot: Slot, arrival: Time) -> bool {
+        if self.client.get_profile().repeats_multi_alone {
+            return self.may_be_torn_write(slot, arrival);
+        }
         self.get_failover_retry().is_guarded() && {
             let (pipeline, host) = self.borrow_pipeline();
             pipeline.is_in_retry_window(&host, slot, arrival, read_time())
         }
+    }
+
+    #[inline]
+    fn may_be_torn_write(&self, slot: Slot, arrival: Time) -> bool {
+        let recoveries = &self.node.ownership.recoveries;
+        let get_recovery = || recoveries.get_recovery(slot, read_time());
+        recoveries.notices.lone_multi.load().refuses_write(get_recovery, arrival)
+            && !self.client.find_last_command().is_some_and(is_exec)
     }
 
     /// Whether the current request is a write that must be dispatched later.
@@ -97,23 +120,9 @@ impl SessionState {
             command.slot == Some(slot)
                 && matches!(command.spec.handler, Handler::Server(ServerCommand::Watch))
         };
-        let is_repeatable = |command: &OwnedCommand| {
-            matches!(
-                command.spec.handler,
-                Handler::Server(ServerCommand::Eval | ServerCommand::EvalSha)
-            ) && command.spec.get_keys(&command.get_arguments()).any(marks_repeatable_script)
-        };
-        let iter_commands = || commands.iter().copied().flatten();
-        let delay = self.client.get_profile().transaction_retry_delay;
-        let is_delayed = !delay.is_zero() && self.client.find_last_command().is_some_and(is_exec);
-        let arrival = if is_delayed {
-            Time(arrival.0.saturating_sub(delay.as_nanos() as u64))
-        } else {
-            arrival
-        };
         if self.is_in_retry_window(slot, arrival)
-            && !iter_commands().any(is_watch)
-            && !(iter_commands().next().is_some() && iter_commands().all(is_repeatable))
+            && !commands.iter().copied().flatten().any(is_watch)
+            && !are_repeatable_scripts(commands)
         {
             return Err(make_retry_window_error(slot));
         }

@@ -9,6 +9,7 @@ mod packed;
 mod probe;
 mod read;
 mod read_index;
+mod requests;
 
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ pub use self::packed::*;
 pub use self::probe::*;
 pub use self::read::*;
 pub use self::read_index::*;
+pub use self::requests::*;
 use crate::{
     DiskMark, Epoch, EpochHistory, Incarnation, Lsn, NodeId, QUORUM_SIZE, REPLICA_COUNT,
     RecordBatch, Slot, SlotRange,
@@ -89,6 +91,8 @@ pub enum WriterMessage {
         records: PackedRecords,
         commits: Vec<SlotProgress>,
     },
+    /// From the first one on, each `Fence` of the connection also gets `Requests`. Since cluster version 7.
+    ReportRequests(RequestReport),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -189,6 +193,8 @@ pub enum ReplicaMessage {
     /// Precedes the greeting. An attachment lets this process vote, so the owner must first stop
     /// counting the disk's earlier processes.
     BootCount(u64),
+    /// Precedes the promises of its fence.
+    Requests(Box<FencedRequests>),
 }
 
 /// A replica's durable log at the time of a fence.

@@ -40,6 +40,7 @@ pub enum ProtocolError {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct AppendConnection {
     pub incarnation: Incarnation,
+    pub reports_requests: bool,
     pub queued_promises: Vec<Promise>,
     pub in_flight_promises: Vec<Promise>,
     pub acknowledgements: Vec<SlotProgress>,
@@ -82,6 +83,17 @@ impl Replica {
                 for (slot, epoch) in expand_ranges(&ranges)? {
                     self.handle_fence(connection, slot, epoch, now);
                 }
+                if self.get_connection(connection).reports_requests {
+                    let requests = Box::new(self.requests.collect_requests(ranges, now));
+                    self.messages.push_back((connection, ReplicaMessage::Requests(requests)));
+                }
+            }
+            WriterMessage::ReportRequests(report) => {
+                self.get_connection(connection).reports_requests = true;
+                self.requests.handle_report(self.connections[&connection].incarnation, report, now);
+                let is_connected =
+                    |owner| self.connections.values().any(|other| other.incarnation == owner);
+                self.requests.remove_expired(is_connected, now);
             }
             WriterMessage::Attach(attachments) => {
                 let slots = Vec::from_iter(attachments.iter().map(|attachment| attachment.slot));

@@ -16,6 +16,7 @@ mod held_records;
 mod hosting;
 mod lease;
 mod read;
+mod requests;
 mod silent_owners;
 mod slot;
 #[cfg(test)]
@@ -38,6 +39,7 @@ use self::append::AppendConnection;
 use self::catch_up::CatchUp;
 use self::disk_space::SpaceState;
 use self::lease::LeaseGroups;
+use self::requests::ReportedRequests;
 use self::slot::{SlotMap, SlotReplica, WriteQueue};
 use self::witness::Witnesses;
 use crate::durable::{LogState, LogWrite, WitnessWrite};
@@ -139,6 +141,7 @@ pub struct Replica {
     lease_groups: LeaseGroups,
     catch_up: CatchUp,
     witnesses: Witnesses,
+    requests: ReportedRequests,
     counters: ReplicaCounters,
 }
 
@@ -181,6 +184,7 @@ impl Replica {
             lease_groups: LeaseGroups::default(),
             catch_up: CatchUp::default(),
             witnesses: Witnesses::default(),
+            requests: ReportedRequests::default(),
             counters: ReplicaCounters::default(),
         }
     }

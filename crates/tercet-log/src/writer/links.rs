@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::outbox::{Entry, Outbox};
+use super::request_reports::UnsentReport;
 use crate::{DiskMark, NodeId, REPLICA_COUNT, Slot, Time};
 
 /// The replicas on which a slot is attached.
@@ -14,6 +15,7 @@ pub(super) struct Link {
     /// `None` while disconnected: nothing is buffered for a replica that is down.
     pub outbox: Option<Outbox>,
     pub slots: BTreeSet<Slot>,
+    pub report: UnsentReport,
     pub witnessed_mark: DiskMark,
     /// The boot count in the last mark of the current connection.
     pub connected_boot_count: Option<u64>,

@@ -13,6 +13,7 @@ mod outbox;
 mod pacing;
 mod progress;
 mod replica_set;
+mod request_reports;
 mod slot;
 mod streams;
 #[cfg(test)]
@@ -135,6 +136,7 @@ pub struct Writer {
     next_send_time: Option<Time>,
     commit_latency: Option<Duration>,
     protocol_error_count: u64,
+    request_round: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -290,6 +292,8 @@ impl Writer {
             }
             ReplicaMessage::Relayed(notice) => self.events.push_back(Event::Notice(notice)),
             ReplicaMessage::BootCount(boot_count) => self.set_min_boot_count(node, boot_count),
+            // The driver passes them to the front end.
+            ReplicaMessage::Requests(_) => {}
             ReplicaMessage::RecordLimit(limit) => link.record_limit = limit,
             ReplicaMessage::DiskFull(is_disk_full) if is_disk_full == link.is_disk_full => {}
             ReplicaMessage::DiskFull(is_disk_full) => {

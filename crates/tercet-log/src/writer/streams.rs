@@ -23,6 +23,7 @@ impl Writer {
         let link = self.links.get_mut(node);
         (link.outbox, link.is_disk_full, link.record_limit) =
             (Some(Outbox::default()), is_disk_full, None);
+        link.report.record_loss();
         let slots = Vec::from_iter(link.slots.iter().copied());
         self.open_streams(node, slots);
     }

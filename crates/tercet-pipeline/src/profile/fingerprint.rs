@@ -2,7 +2,7 @@
 
 use tercet_commands::{CommandSpec, Handler, ServerCommand};
 
-use super::libraries::is_ioredis_connection_name;
+use super::libraries::is_automatic_connection_name;
 
 /// What a connection's commands reveal about its library.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -49,7 +49,7 @@ impl Fingerprint {
                 with_info
             }
             // Its connections for the slot map send no INFO.
-            (_, [b"client", b"setname", name]) if is_ioredis_connection_name(name) => with_info,
+            (_, [b"client", b"setname", name]) if is_automatic_connection_name(name) => with_info,
             (None | Some(Handler::Server(Auth | Hello | ClientSetName)), [b"PING"])
                 if self == Self::Unknown =>
             {

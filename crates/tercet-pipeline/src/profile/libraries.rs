@@ -23,7 +23,8 @@ pub fn marks_repeatable_script(key: &[u8]) -> bool {
     key.ends_with(b":stalled")
 }
 
-pub(super) fn is_ioredis_connection_name(name: &[u8]) -> bool {
+/// Whether ioredis has chosen `name` for one of its own connections.
+pub(super) fn is_automatic_connection_name(name: &[u8]) -> bool {
     name.starts_with(b"ioredis-cluster(")
 }
 
@@ -67,7 +68,8 @@ impl ClientIdentity {
             ("redis-py", "5" | "6") => &REDIS_PY_6,
             ("redis-py", _) => &REDIS_PY,
             ("redis-rs", _) => &REDIS_RS,
-            ("predis" | "rueidis", _) => &CONFORMING,
+            ("predis", _) => &PREDIS,
+            ("rueidis", _) => &CONFORMING,
             ("SE.Redis", _) => &STACK_EXCHANGE,
             ("tercet-loader", _) => &BULK_LOADER,
             ("valkey-py", _) => &VALKEY_PY,
@@ -83,12 +85,12 @@ const CONFORMING: ClientProfile = ClientProfile {
     forwarding: None,
     self_redirect_retry: SelfRedirectRetry::Unsupported,
     failover_retry: FailoverRetry::UNGUARDED,
-    transaction_retry_delay: Duration::ZERO,
     callers: Callers::Several,
     unconfirmed_error: UnconfirmedError::ClusterDown,
     documented_error: None,
     move_policy: MovePolicy::Unsubscribe,
     shard_subscriber: ShardSubscriber::Owner,
+    repeats_unanswered_writes: false,
     repeats_pipeline_after_first_error: false,
     repeats_failures_after_first_error: false,
     repeats_writes_after_cluster_down: false,
@@ -105,6 +107,7 @@ const CONFORMING: ClientProfile = ClientProfile {
     half_closes_on_slot_loss: false,
     routes_watch_separately: false,
     repeats_queued_commands_singly: false,
+    repeats_multi_alone: false,
     reads_push_inside_pipeline: false,
     moves_channels_on_map_reload: false,
     drops_failed_node_in_scan: false,
@@ -116,6 +119,7 @@ const CONFORMING: ClientProfile = ClientProfile {
 
 /// A library whose name is not in the table. Several known ones repeat a whole pipeline, so this may.
 const UNKNOWN: ClientProfile = ClientProfile {
+    repeats_unanswered_writes: true,
     pipeline_retry: PipelineRetry::WholeAfterAnyRefusal,
     forwarding: Some(Policy::AfterWrite),
     ..CONFORMING
@@ -133,6 +137,7 @@ const UNNAMED: ClientProfile = ClientProfile {
 const BULK_LOADER: ClientProfile = ClientProfile { is_bulk_load: true, ..UNNAMED };
 
 const FRED: ClientProfile = ClientProfile {
+    repeats_unanswered_writes: true,
     unconfirmed_error: UnconfirmedError::Never,
     reorders_on_first_redirect: true,
     may_inspect_listed_keys: false,
@@ -140,6 +145,7 @@ const FRED: ClientProfile = ClientProfile {
 };
 
 const GLIDE: ClientProfile = ClientProfile {
+    repeats_unanswered_writes: true,
     expects_valkey_json: true,
     // It repeats no request that has timed out, except a batch that it could not write.
     replay_rule: Some(ReplayRule::AfterBackoff),
@@ -158,8 +164,7 @@ const GLIDE: ClientProfile = ClientProfile {
 };
 
 const GO_REDIS: ClientProfile = ClientProfile {
-    // It first tries to connect to the failed node, twice for 0.4 s.
-    failover_retry: FailoverRetry::from_duration(Duration::from_millis(1500)),
+    repeats_unanswered_writes: true,
     // It asks for maintenance pushes, but by default does not act on them.
     self_redirect_retry: SelfRedirectRetry::InOrder,
     callers: Callers::One,
@@ -181,6 +186,7 @@ const UNNAMED_GO_REDIS: ClientProfile = ClientProfile {
 };
 
 const IOREDIS: ClientProfile = ClientProfile {
+    repeats_unanswered_writes: true,
     // Its retries await a reload of the map, which takes 1 s for each silent node that it asks. It
     // closes the connection to such a node, and repeats those requests, 2 s after that.
     failover_retry: FailoverRetry {
@@ -221,8 +227,7 @@ const UNNAMED_IOREDIS_6: ClientProfile =
     ClientProfile { self_redirect_retry: SelfRedirectRetry::Unsupported, ..IOREDIS };
 
 const JEDIS: ClientProfile = ClientProfile {
-    // Its first backoff ends within 1.1 s of a crash. A second one can take 10 s.
-    failover_retry: FailoverRetry::from_duration(PROMPT_RETRY_DURATION),
+    repeats_unanswered_writes: true,
     forwarding: Some(Policy::Pipelines),
     callers: Callers::One,
     move_policy: MovePolicy::Keep,
@@ -234,6 +239,7 @@ const JEDIS_WITH_PUSHES: ClientProfile =
     ClientProfile { move_policy: MovePolicy::KeepUntilDrain, ..JEDIS };
 
 const LETTUCE: ClientProfile = ClientProfile {
+    repeats_unanswered_writes: true,
     replay_rule: Some(ReplayRule::OnReconnection),
     move_policy: MovePolicy::Keep,
     shard_subscriber: ShardSubscriber::AnyNode,
@@ -266,6 +272,8 @@ const NODE_REDIS_WITH_PUSHES: ClientProfile = ClientProfile {
     ..NODE_REDIS
 };
 
+const PREDIS: ClientProfile = ClientProfile { repeats_unanswered_writes: true, ..CONFORMING };
+
 const REDIS_PY: ClientProfile = ClientProfile {
     shard_subscriber: ShardSubscriber::OwnerOrLeavingNode,
     reads_push_inside_pipeline: true,
@@ -278,6 +286,7 @@ const REDIS_PY_6: ClientProfile =
 
 /// Libraries that repeat only the redirected requests look the same.
 const REDIS_RB_4: ClientProfile = ClientProfile {
+    repeats_unanswered_writes: true,
     pipeline_retry: PipelineRetry::WholeAfterRedirect,
     forwarding: Some(Policy::AfterWrite),
     reconnects_between_calls: true,
@@ -286,6 +295,8 @@ const REDIS_RB_4: ClientProfile = ClientProfile {
 
 /// It follows a self-redirect, but stops all its requests if it then asks a silent node for the map.
 const REDIS_RS: ClientProfile = ClientProfile {
+    repeats_unanswered_writes: true,
+    // It repeats a transaction without its WATCH.
     // Its retries are 1.28 s apart. Those of a write to a silent node came 2.5 s after the failure.
     failover_retry: FailoverRetry {
         duration_after_silence: Duration::from_secs(3),
@@ -301,8 +312,11 @@ const REDIS_RS: ClientProfile = ClientProfile {
 };
 
 /// Any client that starts with PING looks the same.
-const REDISSON: ClientProfile =
-    ClientProfile { repeats_failures_after_first_error: true, ..UNNAMED };
+const REDISSON: ClientProfile = ClientProfile {
+    repeats_unanswered_writes: true,
+    repeats_failures_after_first_error: true,
+    ..UNNAMED
+};
 
 const STACK_EXCHANGE: ClientProfile = ClientProfile {
     forwarding: Some(Policy::Transactions),
@@ -312,12 +326,10 @@ const STACK_EXCHANGE: ClientProfile = ClientProfile {
 };
 
 const VALKEY_PY: ClientProfile = ClientProfile {
-    // Its backoff, and its pause between two reloads of the map, reach 1 s each.
-    failover_retry: FailoverRetry::from_duration(Duration::from_millis(2500)),
-    // A transaction reloads the map only after every fifth failure, and the tenth can come after 5.3 s.
-    transaction_retry_delay: Duration::from_secs(3),
+    repeats_unanswered_writes: true,
     // It does so if MULTI and EXEC are commands of a plain pipeline.
     repeats_queued_commands_singly: true,
+    repeats_multi_alone: true,
     callers: Callers::One,
     move_policy: MovePolicy::Keep,
     shard_subscriber: ShardSubscriber::AnyNode,

@@ -99,13 +99,13 @@ pub struct ClientProfile {
     pub forwarding: Option<Policy>,
     pub self_redirect_retry: SelfRedirectRetry,
     pub failover_retry: FailoverRetry,
-    /// How much later than `failover_retry` says it can repeat a transaction.
-    pub transaction_retry_delay: Duration,
     pub callers: Callers,
     pub unconfirmed_error: UnconfirmedError,
     pub documented_error: Option<DocumentedError>,
     pub move_policy: MovePolicy,
     pub shard_subscriber: ShardSubscriber,
+    /// After a closed connection or a timeout, it may send a write again that has had no reply.
+    pub repeats_unanswered_writes: bool,
     /// If a node's first reply is TRYAGAIN or CLUSTERDOWN, it repeats all of that node's requests.
     pub repeats_pipeline_after_first_error: bool,
     /// If a node's first error is retryable, it repeats all that have failed, also with UNKNOWNOUTCOME.
@@ -142,6 +142,8 @@ pub struct ClientProfile {
     pub routes_watch_separately: bool,
     /// It repeats only the refused commands of a transaction, unless EXEC is refused.
     pub repeats_queued_commands_singly: bool,
+    /// After a lost connection it does so with MULTI too, which otherwise never comes alone.
+    pub repeats_multi_alone: bool,
     /// It reads a push after it has routed a pipeline's first request. The later ones would follow
     /// the new map, and overtake that one's redirect. Or it takes the push for that request's reply.
     pub reads_push_inside_pipeline: bool,

@@ -56,7 +56,7 @@ pub struct OwnerBehaviour {
     pub retry_window: Duration,
     /// A request waits for a slow load of its key, instead of getting TRYAGAIN.
     pub awaits_loads: bool,
-    pub scatters_retries: bool,
+    pub repeats_writes: bool,
 }
 
 pub(crate) struct RouteState {
@@ -168,7 +168,7 @@ impl PipelineState {
         self.forwarded_behaviour.unwrap_or(OwnerBehaviour {
             retry_window: profile.failover_retry.duration_after_silence,
             awaits_loads: profile.repeats_whole_pipelines(),
-            scatters_retries: profile.scatters_retries,
+            repeats_writes: profile.repeats_unanswered_writes,
         })
     }
 

@@ -1,7 +1,7 @@
 //! Slots with their logs and owners, and the faults that interrupt them.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -9,9 +9,11 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use tercet_commands::Refusal;
+use tercet_log::message::{REQUEST_ROUND_DURATION, RETAINED_ROUND_COUNT, RequestDigest};
 use tercet_log::{NodeId, Slot, Time};
 use tercet_pipeline::{
-    BACKLOG_DURATION, ConnectionLoss, Handoff, IntermediarySlots, ListedOwners, SlotObstacle,
+    BACKLOG_DURATION, ConnectionLoss, Handoff, IntermediarySlots, ListedOwners, SlotDoubts,
+    SlotObstacle,
 };
 
 use crate::library::RetryRule;
@@ -50,6 +52,10 @@ pub enum Fault {
     Crash,
     /// A node does nothing for some seconds, and is deposed. It keeps its connections.
     Pause,
+    /// [`Self::Crash`], and a restart at once or after 1 s.
+    CrashAndRestart,
+    /// [`Self::Pause`], which ends in a crash.
+    PauseAndCrash,
     /// A node hands all its slots off, and keeps running.
     Drain,
     /// A node gets SIGTERM.
@@ -60,7 +66,7 @@ pub enum Fault {
 #[derive(Clone, Copy)]
 enum NodeFault {
     Down { end: Time },
-    Paused { start: Time, end: Time },
+    Paused { start: Time, end: Time, crashes: bool },
     Draining,
     Stopping { start: Time },
 }
@@ -126,6 +132,9 @@ pub struct SlotState {
     pub outage_end: Cell<Option<Time>>,
     /// When each node has last sent a report of a scattered write.
     pub report_times: [Cell<Option<Time>>; NODE_COUNT],
+    pub doubts: SlotDoubts,
+    /// What the replicas have, with the time at which the owner has last reported it.
+    pub reported_requests: BTreeMap<RequestDigest, Time>,
 }
 
 pub struct Cluster {
@@ -185,6 +194,8 @@ impl Cluster {
             follows_silence: false,
             outage_end: Cell::new(None),
             report_times: Default::default(),
+            doubts: SlotDoubts::default(),
+            reported_requests: BTreeMap::new(),
         });
         Self {
             now: Time(0) + Duration::from_secs(100),
@@ -245,8 +256,26 @@ impl Cluster {
         }
     }
 
+    pub fn record_undelivered_requests(&self, node: NodeIndex, requests: Vec<RequestDigest>) {
+        if self.guards_intermediaries {
+            self.intermediary_slots[node].borrow_mut().record_requests(requests, self.now);
+        }
+    }
+
+    pub fn report_request(&mut self, request: RequestDigest) {
+        self.slots[usize::from(request.slot)].reported_requests.insert(request, self.now);
+    }
+
+    pub fn add_doubts(&mut self, requests: Vec<RequestDigest>) {
+        for request in requests {
+            self.slots[usize::from(request.slot)].doubts.add_write(request, self.now);
+        }
+    }
+
     fn handle_intermediary_failure(&mut self, node: NodeIndex) {
-        for slot in self.intermediary_slots[node].take().into_affected_slots(self.now) {
+        let (slots, requests) = self.intermediary_slots[node].take().into_affected(self.now);
+        self.add_doubts(requests);
+        for slot in slots {
             self.record_event("failed intermediary");
             let follows_silence = self.is_paused(node);
             let slot = &mut self.slots[usize::from(slot)];
@@ -260,8 +289,15 @@ impl Cluster {
         let (now, duration) = (self.now, self.generator.random_range(2000..4000));
         let node_fault = match fault {
             Fault::Crash => Some(NodeFault::Down { end: now + RESTART_DURATION }),
-            Fault::Pause => {
-                Some(NodeFault::Paused { start: now, end: now + Duration::from_millis(duration) })
+            Fault::CrashAndRestart => {
+                let milliseconds = *[5, 1000].choose(&mut self.generator).unwrap();
+                Some(NodeFault::Down { end: now + Duration::from_millis(milliseconds) })
+            }
+            Fault::Pause | Fault::PauseAndCrash => {
+                let crashes = fault == Fault::PauseAndCrash;
+                // Such a crash can follow all windows of the takeover.
+                let duration = Duration::from_millis(if crashes { 2 * duration } else { duration });
+                Some(NodeFault::Paused { start: now, end: now + duration, crashes })
             }
             Fault::Stop => Some(NodeFault::Draining),
             _ => None,
@@ -277,19 +313,21 @@ impl Cluster {
             format!("{fault:?} of node {owner}, slot {first_slot}, all: {is_node_wide}")
         });
         self.node_fault = node_fault.map(|node_fault| (owner, node_fault));
-        if fault == Fault::Crash {
-            self.connection_losses[owner] = Some(ConnectionLoss::Restart(now + RESTART_DURATION));
+        if let Some(NodeFault::Down { end }) = node_fault {
+            self.connection_losses[owner] = Some(ConnectionLoss::Restart(end));
         }
         let fault = match fault {
+            Fault::CrashAndRestart => Fault::Crash,
+            Fault::PauseAndCrash => Fault::Pause,
             Fault::Drain | Fault::Stop => Fault::Handoff,
             fault => fault,
         };
         let is_short = self.generator.random_bool(0.5);
         let end = self.draw_time(match fault {
-            Fault::Handoff | Fault::Drain | Fault::Stop | Fault::Crash => 0,
             Fault::Takeover | Fault::Pause | Fault::Eviction | Fault::LongScript => 600,
             Fault::StorageOutage if is_short => 700,
             Fault::StorageOutage => 2500,
+            _ => 0,
         });
         for index in 0..self.slots.len() {
             let slot = &self.slots[index];
@@ -399,7 +437,17 @@ impl Cluster {
                 self.handle_intermediary_failure(node);
                 Some(fault)
             }
-            NodeFault::Paused { start, end } if now >= end => {
+            NodeFault::Paused { end, crashes: true, .. } if now >= end => {
+                for slot in
+                    self.slots.iter_mut().filter(|slot| slot.departure_times[node] != Time(0))
+                {
+                    (slot.outage_end, slot.follows_silence) = (Some(now).into(), false);
+                }
+                let end = now + RESTART_DURATION;
+                self.connection_losses[node] = Some(ConnectionLoss::Restart(end));
+                Some(NodeFault::Down { end })
+            }
+            NodeFault::Paused { start, end, .. } if now >= end => {
                 self.loss_times[node] = now;
                 self.backlog_ends[node] = now + now.duration_since(start) + BACKLOG_DURATION;
                 None
@@ -438,10 +486,13 @@ impl Cluster {
             }
             Phase::Faulty {
                 fault: Fault::Takeover | Fault::Crash | Fault::Pause,
+                start,
                 end,
                 successor,
-                ..
             } if now >= end => {
+                for request in slot.take_retained_requests(start) {
+                    slot.doubts.add_write(request, now);
+                }
                 slot.log
                     .truncate(self.generator.random_range(slot.committed_length..=slot.log.len()));
                 slot.committed_length = slot.log.len();
@@ -458,7 +509,9 @@ impl Cluster {
             Phase::Faulty { end, .. } if now >= end => slot.phase = Phase::Healthy,
             Phase::Unowned { is_planned, end, successor } if now >= end => {
                 (slot.phase, slot.owner, slot.service_start) = (Phase::Healthy, successor, now);
-                let has_window = self.node_fault.is_some() || self.has_scattered_retries;
+                let has_crashed = self.connection_losses[owner].is_some();
+                let has_window =
+                    self.node_fault.is_some() || has_crashed || self.has_scattered_retries;
                 let takeover_time = (has_window && !is_planned).then_some(now);
                 let previous_time = std::mem::replace(&mut slot.takeover_time, takeover_time);
                 if is_planned {
@@ -471,7 +524,11 @@ impl Cluster {
                     is_planned.then_some(Handoff { source: NodeId(owner as u32), time: now });
                 (self.topology_version, self.topology_time) = (self.topology_version + 1, now);
                 match is_planned {
-                    true => self.record_intermediary(owner, index as Slot),
+                    true => {
+                        let requests = self.slots[index].take_retained_requests(now);
+                        self.record_undelivered_requests(owner, requests);
+                        self.record_intermediary(owner, index as Slot);
+                    }
                     false => self.takeover_version = self.topology_version,
                 }
                 self.add_trace(|| format!("slot {index} has moved to node {successor}"));
@@ -576,6 +633,13 @@ impl Cluster {
 }
 
 impl SlotState {
+    /// For a claim. The former owner has started its last round at `time`.
+    fn take_retained_requests(&mut self, time: Time) -> Vec<RequestDigest> {
+        let duration = REQUEST_ROUND_DURATION * (RETAINED_ROUND_COUNT - 1) as u32;
+        let requests = std::mem::take(&mut self.reported_requests).into_iter();
+        requests.filter(|entry| entry.1 + duration >= time).map(|entry| entry.0).collect()
+    }
+
     fn resolve_commits(&mut self, now: Time) {
         if let Phase::Faulty {
             fault: Fault::Takeover | Fault::StorageOutage | Fault::Crash | Fault::Pause,

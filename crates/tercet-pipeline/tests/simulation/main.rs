@@ -28,6 +28,7 @@ use self::workload::Workload::{self, *};
 
 const CRASHES: &[Fault] = &[Crash, Handoff];
 const PAUSES: &[Fault] = &[Pause, Handoff];
+const RESTARTS: &[Fault] = &[CrashAndRestart, PauseAndCrash, Drain];
 
 fn make_scenario(library: Library, workload: Workload, faults: &'static [Fault]) -> Scenario {
     Scenario { workload, ..Scenario::new(library, faults) }
@@ -67,11 +68,7 @@ fn make_consecutive_drain_scenario(library: Library) -> Scenario {
 }
 
 fn list_scenarios(library: Library) -> Vec<Scenario> {
-    let mut fault_lists = vec![PAUSES, &[Stop]];
-    // These repeat a write after a closed connection, and have no retry window.
-    if ![REDIS_RB_4.label, UNKNOWN.label].contains(&library.label) {
-        fault_lists.push(CRASHES);
-    }
+    let mut fault_lists = vec![PAUSES, &[Stop], CRASHES, RESTARTS];
     // GLIDE does not scatter its retries for an evicted key.
     fault_lists.push(match library.label == GLIDE.label {
         true => &[Handoff, Takeover, StorageOutage, LongScript],
@@ -113,6 +110,7 @@ fn check_library(library: Library) {
     }
     let profile = library.find_profile();
     assert_eq!(coverage.contains("retry window"), profile.failover_retry.is_guarded());
+    assert!(profile.repeats_unanswered_writes || !coverage.contains("write in doubt"));
     assert!(profile.forwarding.is_none() || coverage.contains("forwarding"));
 }
 
@@ -158,6 +156,11 @@ fn unawaited_writes_keep_their_order_through_failures() {
         )
         .assert_no_violation();
     }
+}
+
+#[test]
+fn replayed_writes_do_not_follow_later_ones() {
+    make_single_fault_scenario(LETTUCE, UnawaitedWrites, &[Crash]).assert_no_violation();
 }
 
 #[test]
@@ -275,14 +278,17 @@ fn removing_a_behaviour_from_a_profile_causes_a_violation() {
         (make_unawaited_scenario(IOREDIS_COMMANDS, &[Pause]), |profile| {
             profile.failover_retry.duration_after_silence = Duration::from_millis(1)
         }),
-        (Scenario::new(LETTUCE, &[Crash]), |profile| profile.replay_rule = None),
+        (make_single_fault_scenario(REDIS_RS, Watches, &[Crash]), unguard),
+        (make_unawaited_scenario(LETTUCE, &[Crash]), |profile| profile.replay_rule = None),
         (make_planned_scenario(NODE_REDIS), |profile| profile.forwarding = None),
         (make_planned_scenario(REDIS_RS), |profile| profile.forwarding = None),
     ];
-    let guarded_libraries =
-        [GLIDE, GO_REDIS, IOREDIS_COMMANDS, JEDIS, REDIS_PY, REDIS_RS, VALKEY_PY];
-    let crashes = guarded_libraries.map(|library| (Scenario::new(library, &[Crash]), unguard));
-    for (mut scenario, change) in changes.into_iter().chain(crashes) {
+    let allow_repeats: Change = |profile| profile.repeats_unanswered_writes = false;
+    let make_crash_scenario = |library| Scenario::new(library, &[Crash]);
+    let windows = [GLIDE, IOREDIS_COMMANDS].map(|library| (make_crash_scenario(library), unguard));
+    let digests = [GO_REDIS, JEDIS, REDIS_PY, REDIS_RB_4, UNKNOWN, VALKEY_PY]
+        .map(|library| (make_crash_scenario(library), allow_repeats));
+    for (mut scenario, change) in changes.into_iter().chain(windows).chain(digests) {
         change(&mut scenario.profile);
         scenario.expect_violation();
     }
@@ -329,11 +335,16 @@ fn known_issue_redisson_repeats_a_write_of_unknown_outcome() {
 
 #[test]
 fn known_issue_crash_repeats_a_write_of_a_library_without_a_retry_window() {
-    expect_repeated_write(Scenario::new(REDIS_RB_4, &[Crash]));
+    expect_repeated_write(Scenario::new(Library { label: "(phpredis) 6", ..JEDIS }, &[Crash]));
 }
 
 #[test]
-fn known_issue_write_to_a_silent_node_is_repeated_after_the_retry_window() {
-    let client_timeout = Some(Duration::from_millis(1900));
-    expect_repeated_write(Scenario { client_timeout, ..Scenario::new(GO_REDIS, &[Pause]) });
+fn write_to_a_silent_node_is_not_repeated_after_a_timeout() {
+    for (library, milliseconds) in [(GO_REDIS, 1900), (REDIS_PY, 1000), (REDIS_RS, 1900)] {
+        let client_timeout = Some(Duration::from_millis(milliseconds));
+        let coverage =
+            Scenario { client_timeout, publishes: false, ..Scenario::new(library, &[Pause]) }
+                .assert_no_violation();
+        assert!(coverage.contains("write in doubt"));
+    }
 }

@@ -2,6 +2,8 @@
 
 use tercet_commands::{CommandError, CommandSpec, Refusal, find_command};
 use tercet_log::Slot;
+use tercet_log::message::RequestDigest;
+use tercet_pipeline::RequestHasher;
 
 use crate::cluster::NodeIndex;
 
@@ -49,6 +51,12 @@ impl Request {
 
     pub fn is_transaction(self) -> bool {
         matches!(self.command, Command::Transaction | Command::WatchedTransaction)
+    }
+
+    pub fn compute_digest(self) -> RequestDigest {
+        let mut hasher = RequestHasher::default();
+        hasher.add_command(find_spec("incr"), &[b"incr", &self.id.to_le_bytes()]);
+        hasher.finish(self.slot)
     }
 
     /// The slot of its first command.

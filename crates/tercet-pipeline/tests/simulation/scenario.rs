@@ -96,7 +96,9 @@ impl Scenario {
             client_timeout: None,
             // Other libraries may share a connection, so their messages are published in any case.
             publishes: [GO_REDIS.label, JEDIS.label].contains(&library.label)
-                && !faults.contains(&Fault::Crash),
+                && !faults
+                    .iter()
+                    .any(|fault| matches!(fault, Fault::Crash | Fault::CrashAndRestart)),
             is_overloaded: false,
             allows_errors: true,
             allows_stale_refusals: true,

@@ -35,6 +35,7 @@ mod protocol;
 mod pubsub;
 mod random_pipelines;
 mod read_replica_listing;
+mod repeated_writes;
 mod replica_endpoint;
 mod replica_reads;
 mod residency;

@@ -147,7 +147,7 @@ fn write_for_a_slot_of_a_takeover_is_not_forwarded_past_the_window() {
 #[test]
 fn first_start_and_planned_moves_refuse_no_write() {
     let cluster = Cluster::builder().compute_nodes(4).start();
-    let mut client = Client::connect_to_owner(&cluster, "a").set_library("redis-py", "8.2.1");
+    let mut client = Client::connect_to_owner(&cluster, "a").set_library("redis-rs", "1.8.0");
     client.assert_replies("INCR a", "1");
     let clients = connect_to_others(&cluster, "ioredis");
     drain_owner(&cluster, "a");
@@ -286,7 +286,7 @@ fn crash_of_a_forwarding_node_opens_a_window_for_the_forwarded_writes() {
 #[test]
 fn crash_just_after_a_handoff_opens_a_window() {
     let cluster = Cluster::start();
-    let (source, clients) = (cluster.find_owner("a"), connect_to_others(&cluster, "redis-py"));
+    let (source, clients) = (cluster.find_owner("a"), connect_to_others(&cluster, "redis-rs"));
     cluster.run_command(&["drain", &cluster.node(source).address, "--no-wait"]);
     let [mut client, _] = select_clients(&cluster, clients);
     cluster.kill(source);
@@ -297,7 +297,7 @@ fn crash_just_after_a_handoff_opens_a_window() {
 fn exit_just_after_forwarding_opens_no_window() {
     let cluster = Cluster::start();
     let forwarder = cluster.find_owner("a");
-    let mut client = Client::connect_to_owner(&cluster, "b").set_library("redis-py", "8.2.1");
+    let mut client = Client::connect_to_owner(&cluster, "b").set_library("redis-rs", "1.8.0");
     let mut forwarded_client = connect_as(&cluster, "ioredis", "5.11.1");
     drain_owner(&cluster, "a");
     forwarded_client.assert_replies("INCR b\nGET c", "1 | null");

@@ -6,19 +6,18 @@ use std::time::{Duration, Instant};
 use tercet_bench::testbed::{FaultKind, FaultTargets, TercetCluster, TercetConfig, Testbed};
 use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, wait_until};
 
-/// Four times the retry window of Jedis.
+/// Well above the retry window of GLIDE.
 const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(4);
 
-fn connect_as_jedis(address: &str) -> io::Result<Connection> {
+fn connect_as(address: &str, library: &str) -> io::Result<Connection> {
     let mut connection = Connection::open(address)?;
-    connection.try_call(["CLIENT", "SETINFO", "LIB-NAME", "jedis"])?;
-    connection.try_call(["CLIENT", "SETINFO", "LIB-VER", "5.2.0"])?;
+    connection.try_call(["CLIENT", "SETINFO", "LIB-NAME", library])?;
     Ok(connection)
 }
 
 /// Jedis cannot follow a redirect in a pipeline, so the node forwards it.
 fn send_pipeline(address: &str) -> io::Result<()> {
-    let mut connection = connect_as_jedis(address)?;
+    let mut connection = connect_as(address, "jedis")?;
     connection.send_raw(b"INCR a\r\nINCR a\r\n")?;
     (0..2).try_for_each(|_| connection.receive().map(drop))
 }
@@ -36,7 +35,7 @@ fn writes_that_a_down_node_forwards_do_not_renew_the_retry_window() {
     .unwrap();
     let cluster = &testbed.cluster;
     let [owner, forwarder] = ["a", "b"].map(|key| cluster.node(cluster.find_owner(key)).clone());
-    let mut direct_client = connect_as_jedis(&owner.address).unwrap();
+    let mut direct_client = connect_as(&owner.address, "GlidePy").unwrap();
     // The proxy does not carry the links between compute nodes.
     let (nodes, peers) =
         (0..cluster.nodes().len()).partition(|&index| cluster.node(index).zone == forwarder.zone);

@@ -27,14 +27,6 @@ pub fn find_limits(
         }
         // The transaction takes another connection than its WATCH.
         (Unguarded, Watch) => is_move && is_any(&["ioredis", "glide", "redis-rs"]),
-        // That WATCH stays, and aborts the retry of a later transaction that has executed.
-        (AppliedAfterAbort, Watch) => {
-            (is_move || event == Crash) && is_any(&["ioredis", "glide", "redis-rs"])
-        }
-        // The retry follows the client's timeout, when writes have long resumed.
-        (Repeated, _) | (AppliedAfterAbort, ConditionalExec) => {
-            event == Pause && is_any(&["redis-py", "redis-rs", "go-redis"])
-        }
         _ => false,
     };
     // One pipeline's length. A client whose retries are all executed reorders dozens of writes.

@@ -106,7 +106,13 @@ impl Session {
                 if host.find_obstacle(slot).is_none()
                     && !is_evicted(cluster, request)
                     && !(request.is_write()
-                        && self.pipeline.is_in_retry_window(&host, slot, self.arrival, now)) =>
+                        && (self.is_in_doubt(cluster, request)
+                            || self.pipeline.is_in_retry_window(
+                                &host,
+                                slot,
+                                self.arrival,
+                                now,
+                            ))) =>
             {
                 let (reply, commit) = self.execute_request(cluster, request);
                 if (has_written(request, &reply) || commit.is_none())
@@ -180,6 +186,10 @@ impl Session {
         cluster: &mut Cluster,
         request: Request,
     ) -> (Reply, Option<Commit>) {
+        if request.is_write() && self.pipeline.may_repeat_writes(&self.connection.profile) {
+            cluster.report_request(request.compute_digest());
+            self.undelivered_writes.record_write(request.compute_digest(), cluster.now);
+        }
         let (reply, commit) = cluster.execute_request(request);
         if has_written(request, &reply) && self.applies(Safeguard::ExecutedWrites) {
             self.pipeline.record_write(request.slot);
@@ -302,6 +312,17 @@ impl Session {
         Some(Err(cause.into()))
     }
 
+    fn is_in_doubt(&self, cluster: &Cluster, request: Request) -> bool {
+        let doubts = &cluster.get_slot(request.slot).doubts;
+        request.is_write()
+            && self.pipeline.may_repeat_writes(&self.connection.profile)
+            && doubts.refuses_write(
+                request.compute_digest(),
+                request.is_transaction(),
+                self.arrival,
+            )
+    }
+
     fn execute_operation(
         &mut self,
         cluster: &mut Cluster,
@@ -309,10 +330,18 @@ impl Session {
     ) -> CommandResult<(Reply, Option<Commit>)> {
         let (host, node, slot) =
             (self.connection.make_host(cluster), self.connection.node, request.slot);
-        if request.is_write()
+        let is_in_window = request.is_write()
             && self.pipeline.is_in_retry_window(&host, slot, *arrival, cluster.now)
-            && !watches.contains_key(&slot)
-        {
+            && !watches.contains_key(&slot);
+        if self.is_in_doubt(cluster, *request) {
+            cluster.record_event("write in doubt");
+            cluster.report_request(request.compute_digest());
+            cluster.slots[usize::from(slot)]
+                .doubts
+                .record_refusal(request.compute_digest(), cluster.now);
+            return Err(self.pipeline.refuse_repeated_write(slot));
+        }
+        if is_in_window {
             cluster.record_event("retry window");
             return Err(make_retry_window_error(slot));
         }

@@ -101,6 +101,11 @@ impl Session {
             tunnel.unanswered_requests.pop_front();
             self.append_reply(cluster, request, reply);
         }
+        // The owner's session does not outlive a failure of this node here.
+        cluster.record_undelivered_requests(
+            self.connection.node,
+            tunnel.owner.undelivered_writes.take_all(),
+        );
         Some(tunnel).filter(|tunnel| !tunnel.unanswered_requests.is_empty())
     }
 

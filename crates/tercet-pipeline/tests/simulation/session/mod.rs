@@ -12,7 +12,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tercet_log::Time;
-use tercet_pipeline::{PendingReplies, PipelineEnd, PipelineState, WatchHistory};
+use tercet_pipeline::{
+    PendingReplies, PipelineEnd, PipelineState, UndeliveredWrites, WatchHistory,
+};
 
 use self::dispatch::Wait;
 use self::forward::Tunnel;
@@ -34,6 +36,7 @@ pub struct Session {
     pipeline_end: PipelineEnd,
     pending_replies: PendingReplies,
     watch_history: WatchHistory,
+    undelivered_writes: UndeliveredWrites,
     input: VecDeque<Request>,
     /// The input ends inside a request.
     has_fragment: bool,
@@ -66,6 +69,7 @@ impl Session {
             pipeline_end: PipelineEnd::default(),
             pending_replies: PendingReplies::default(),
             watch_history: WatchHistory::default(),
+            undelivered_writes: UndeliveredWrites::default(),
             input: VecDeque::new(),
             has_fragment: false,
             arrival: now,
@@ -130,7 +134,28 @@ impl Session {
         }
         let outputs = self.take_outputs(cluster, withheld_output);
         self.output_time = if outputs.is_empty() { self.output_time } else { now };
+        if self.pipeline.get_hop_count() == 0 {
+            self.update_undelivered_writes(cluster, &outputs);
+        }
+        self.undelivered_writes
+            .list_renewals(now)
+            .for_each(|request| cluster.report_request(request));
         outputs
+    }
+
+    fn update_undelivered_writes(&mut self, cluster: &mut Cluster, outputs: &[Output]) {
+        let unanswered_count = self.outputs.len() + usize::from(self.operation.is_some());
+        let is_idle = unanswered_count == 0 && !self.has_input();
+        let pending_count = (!outputs.is_empty()).then_some(unanswered_count);
+        self.undelivered_writes.finish_turn(
+            &self.connection.profile,
+            is_idle,
+            pending_count,
+            cluster.now,
+        );
+        if outputs.iter().any(|output| matches!(output, Output::Close)) {
+            cluster.add_doubts(self.undelivered_writes.take_doubts(false, false, cluster.now));
+        }
     }
 
     fn execute_batch(&mut self, cluster: &mut Cluster) {

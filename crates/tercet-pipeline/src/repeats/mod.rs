@@ -1,0 +1,108 @@
+//! Recognizes a repeated write by its bytes.
+//!
+//! A write is *in doubt* if it may have executed although its client has no reply. The slot's owner then
+//! refuses one write with the same digest, and no other. It cannot tell whether that one is the retry or
+//! another caller's equal write, but either way the executions do not exceed the application's calls.
+
+mod claim;
+mod doubts;
+mod torn_transaction;
+mod undelivered;
+
+use tercet_commands::{CommandError, CommandSpec, Handler, ServerCommand};
+use tercet_log::Slot;
+use tercet_log::message::RequestDigest;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub use self::claim::ClaimedRequests;
+pub use self::doubts::SlotDoubts;
+pub use self::torn_transaction::LoneMulti;
+pub use self::undelivered::UndeliveredWrites;
+use crate::{ClientProfile, PipelineState};
+
+/// Of a longer argument, only this much of each end is hashed.
+const MAX_HASHED_LENGTH: usize = 1 << 10;
+
+/// Computes the digest of a command, or of a transaction's commands. All nodes must agree on it.
+#[derive(Default)]
+pub struct RequestHasher(u64);
+
+impl RequestHasher {
+    #[inline]
+    pub fn add_command(&mut self, spec: &CommandSpec, arguments: &[&[u8]]) {
+        let (name, first_index) = match spec.handler {
+            // A library repeats a transaction without it.
+            Handler::Server(ServerCommand::Watch) => return,
+            // After NOSCRIPT, the source replaces the script's digest.
+            Handler::Server(ServerCommand::Eval | ServerCommand::EvalSha) => ("eval", 2),
+            _ => (spec.name, 1),
+        };
+        self.0 = xxh3_64_with_seed(name.as_bytes(), self.0);
+        for argument in &arguments[first_index..] {
+            let (head, rest) = argument.split_at(argument.len().min(MAX_HASHED_LENGTH));
+            self.0 = xxh3_64_with_seed(head, self.0);
+            if !rest.is_empty() {
+                let tail = &rest[rest.len().saturating_sub(MAX_HASHED_LENGTH)..];
+                self.0 = xxh3_64_with_seed(tail, self.0 ^ rest.len() as u64);
+            }
+        }
+    }
+
+    /// The highest bit is set, so that no digest equals a wildcard of [`SlotDoubts`].
+    #[inline]
+    pub fn finish(self, slot: Slot) -> RequestDigest {
+        RequestDigest { slot, value: (self.0 | 1 << 63).to_be_bytes() }
+    }
+}
+
+impl PipelineState {
+    /// Whether the connection's writes need a digest.
+    #[inline]
+    pub fn may_repeat_writes(&self, profile: &ClientProfile) -> bool {
+        self.forwarded_behaviour
+            .map_or(profile.repeats_unanswered_writes, |behaviour| behaviour.repeats_writes)
+    }
+
+    /// Call if the current request is refused as a write in doubt. It stands for an executed write, since
+    /// the next retry would not be refused.
+    pub fn refuse_repeated_write(&mut self, slot: Slot) -> CommandError {
+        self.record_write(slot);
+        let message = format!(
+            "Slot {slot} has recovered from a failure in which an equal write may have taken effect. This \
+             one was not executed, because it may be the client library's retry"
+        );
+        CommandError::UnknownOutcome(message.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tercet_commands::resolve_command;
+
+    use super::*;
+
+    fn compute_digest(commands: &str) -> u64 {
+        let mut hasher = RequestHasher::default();
+        for command in commands.lines() {
+            let arguments = Vec::from_iter(command.split(' ').map(str::as_bytes));
+            hasher.add_command(resolve_command(&arguments).unwrap(), &arguments);
+        }
+        u64::from_be_bytes(hasher.finish(0).value)
+    }
+
+    #[test]
+    fn forms_of_one_request_have_one_digest() {
+        assert_eq!(compute_digest("incr a"), compute_digest("WATCH a\nINCR a"));
+        assert_eq!(compute_digest("EVAL source 1 a b"), compute_digest("EVALSHA 1234 1 a b"));
+    }
+
+    #[test]
+    fn different_requests_have_different_digests() {
+        let padding = "x".repeat(3 * MAX_HASHED_LENGTH);
+        let long_values = ["", "x", "y"].map(|suffix| format!("SET a {padding}{suffix}"));
+        let requests =
+            ["INCR a", "DECR a", "INCR a\nINCR a", "SET a bc", "SET ab c", "SET a ", "EVAL s 1 a"];
+        let requests = requests.into_iter().chain(long_values.iter().map(String::as_str));
+        assert_eq!(std::collections::BTreeSet::from_iter(requests.map(compute_digest)).len(), 10);
+    }
+}

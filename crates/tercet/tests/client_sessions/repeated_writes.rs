@@ -1,0 +1,136 @@
+//! Which writes are refused because an equal one is in doubt.
+//!
+//! A write that `BLPOP` follows in its pipeline stays in doubt however slow the test is.
+
+use std::time::{Duration, Instant};
+
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, wait_until};
+
+use crate::forwarding::connect_as;
+use crate::support::{Client, drain_owner};
+
+const REFUSAL: &str = "in which an equal write may have taken effect";
+
+fn connect_redis_py(cluster: &Cluster, key: &str) -> Client {
+    Client::connect_to_owner(cluster, key).set_library("redis-py", "8.2.1")
+}
+
+/// Returns once `write` has committed, with a connection that awaits the rest of its pipeline.
+fn start_pipeline(cluster: &Cluster, write: &str, reply: &str) -> Client {
+    let mut client = connect_redis_py(cluster, "a");
+    client.send(&format!("{write}\nBLPOP {{a}}empty 0"));
+    client.assert_received(reply);
+    Client::connect_to_owner(cluster, "a").wait_for_reply("INFO clients", "blocked_clients:1");
+    client
+}
+
+fn kill_owner(cluster: &Cluster) {
+    let owner = cluster.find_owner("a");
+    cluster.kill(owner);
+    wait_until("the new owner is advertised", DEFAULT_TIMEOUT, || cluster.find_owner("a") != owner);
+    Client::connect_to_owner(cluster, "a").wait_for_reply("EXISTS {a}empty", "0");
+}
+
+#[track_caller]
+fn assert_refusal(client: &mut Client, command: &str) {
+    let reply = client.call(command);
+    assert!(
+        reply.as_error().is_some_and(|error| error.contains(REFUSAL)),
+        "{command} returned {reply:?}"
+    );
+}
+
+#[test]
+fn takeover_refuses_only_the_writes_in_doubt() {
+    let cluster = Cluster::start();
+    let transaction = "MULTI\nSET {a}lock 1\nEXEC NX {a}lock";
+    let _client =
+        start_pipeline(&cluster, &format!("INCR a\n{transaction}"), "1 | +OK | +QUEUED | [+OK]");
+    // Only renewals keep the digests for this long.
+    std::thread::sleep(Duration::from_secs(1));
+    kill_owner(&cluster);
+    let mut client = connect_redis_py(&cluster, "a");
+    client.assert_replies("INCRBY a 10", "11");
+    assert_refusal(&mut client, "incr a");
+    client.assert_replies(transaction, "+OK | +QUEUED | -UNKNOWNOUTCOME...");
+    assert_refusal(&mut client, "BLPOP {a}empty 0");
+    client.wait_for_reply("INCR a", "12");
+}
+
+#[test]
+fn write_stays_in_doubt_through_a_handoff_and_another_takeover() {
+    let cluster = Cluster::builder().compute_nodes(4).start();
+    let _client = start_pipeline(&cluster, "INCR a", "1");
+    let (owner, mut observer) =
+        (cluster.find_owner("a"), cluster.connect().with_timeout(Duration::from_secs(1)));
+    cluster.pause(owner);
+    wait_until("the takeover", DEFAULT_TIMEOUT, || {
+        observer.refresh_slot_map().is_ok()
+            && observer
+                .find_owner_address("a")
+                .is_ok_and(|address| address != cluster.node(owner).address)
+    });
+    // The resumed node's later rounds displace the digest.
+    cluster.resume(owner);
+    wait_until("the slot returns", DEFAULT_TIMEOUT, || cluster.find_owner("a") == owner);
+    drain_owner(&cluster, "a");
+    kill_owner(&cluster);
+    let mut client = connect_redis_py(&cluster, "a");
+    assert_refusal(&mut client, "INCR a");
+    client.assert_replies("INCRBY a 10", "11");
+}
+
+#[test]
+fn write_is_in_doubt_once_its_client_has_given_up_waiting() {
+    let cluster = Cluster::start();
+    let mut client = connect_redis_py(&cluster, "a");
+    client.assert_replies("INCR a", "1");
+    client.close();
+    let client = start_pipeline(&cluster, "INCR a", "2");
+    std::thread::sleep(Duration::from_millis(200));
+    client.close();
+    let mut client = connect_redis_py(&cluster, "a");
+    client.wait_for_reply("INFO clients", "blocked_clients:0");
+    assert_refusal(&mut client, "INCR a");
+    client
+        .assert_replies("INCR a\nLPUSH {a}empty x\nBLPOP {a}empty 0", "3 | 1 | ['{a}empty', 'x']");
+}
+
+#[test]
+fn forwarded_write_is_in_doubt_once_the_forwarding_node_has_crashed() {
+    let cluster = Cluster::start();
+    let (forwarder, mut client) = (cluster.find_owner("a"), connect_redis_py(&cluster, "b"));
+    connect_as(&cluster, "jedis", "5.2.0").assert_replies("INCRBY b 0\nGET c", "0 | null");
+    cluster.kill(forwarder);
+    client.wait_for_reply("INCRBY b 0", REFUSAL);
+    client.assert_replies("INCR b", "1");
+}
+
+/// After a lost connection, redis-py repeats the commands of a plain pipeline singly.
+#[test]
+fn lone_multi_opens_no_transaction_during_a_failure_and_refuses_its_writes() {
+    let cluster = Cluster::start();
+    let mut pooled_client = connect_redis_py(&cluster, "b");
+    pooled_client.assert_replies("MULTI", "+OK");
+    pooled_client.assert_replies("DISCARD", "+OK");
+    kill_owner(&cluster);
+    let (mut client, mut is_refused) = (connect_redis_py(&cluster, "a"), false);
+    wait_until("the write follows MULTI without a stall", DEFAULT_TIMEOUT, || {
+        let start = Instant::now();
+        pooled_client.assert_replies("MULTI", "-UNKNOWNOUTCOME The command was not executed...");
+        is_refused =
+            client.call("INCR a").as_error().is_some_and(|error| error.contains("just recovered"));
+        start.elapsed().as_secs() < 5
+    });
+    assert!(is_refused);
+    pooled_client.assert_replies("INCR b", "1");
+    client.assert_replies("MULTI\nSET a 5\nEXEC", "+OK | +QUEUED | [+OK]");
+}
+
+#[test]
+fn write_that_precedes_exec_without_multi_is_refused_after_a_failure() {
+    let cluster = Cluster::start();
+    kill_owner(&cluster);
+    connect_redis_py(&cluster, "a")
+        .assert_replies("INCR a\nEXEC XX a", "-UNKNOWNOUTCOME... | -ERR EXEC without MULTI");
+}
