@@ -9,7 +9,7 @@ use tercet_data::effect::{Change, Effect, EffectClass, Opcode, decode_effects};
 use tercet_data::json::{Delta, Operation, Step};
 use tercet_data::stream::{Stream, StreamDelta, StreamId};
 use tercet_loader::{Pipeline, format_stream_id, is_marker};
-use tercet_rdb::Dialect;
+use tercet_rdb::{Dialect, RdbValue};
 use tercet_resp::DoubleBuffer;
 
 use super::script::{Requirement, Requirements};
@@ -19,6 +19,10 @@ use crate::snapshot::create_table;
 const MAX_ELEMENTS_PER_COMMAND: usize = 2000;
 /// A HyperLogLog starts with its encoding and its cached count.
 const SKETCH_HEADER_BYTES: usize = 16;
+/// RESTORE keeps the idle times of consumers, but the target limits its payload to 512 MiB.
+const MAX_RESTORED_STREAM_BYTES: usize = 480 << 20;
+/// Includes the entry's ID.
+const FIELD_OVERHEAD_BYTES: usize = 50;
 
 /// Adds a command whose arguments are any mix of bytes and strings.
 macro_rules! add_command {
@@ -95,7 +99,7 @@ pub fn translate_effects<'a>(
     }
     visit_keys(table, 0, |key, value, deadline_ms| {
         replacement_indexes.remove(key);
-        commands.add_replacement(key, &limit_field_deadlines(value, dialect), deadline_ms);
+        add_value(commands, key, &limit_field_deadlines(value, dialect), deadline_ms);
     })?;
     replacement_indexes.keys().for_each(|key| add_command!(commands, "UNLINK", key));
     Ok(requirements)
@@ -112,6 +116,30 @@ fn clears_max_deleted_id(effect: &Effect) -> bool {
 /// Returns whether `change` has the form of the write by which PFCOUNT caches its result.
 pub fn is_cached_count(change: &Change) -> bool {
     matches!(change, Change::SetRange { offset: 8, bytes: [_, _, _, _, _, 0, 0, 0] })
+}
+
+/// Like [`Pipeline::add_replacement`], which writes any stream to Redis by one RESTORE.
+pub fn add_value(commands: &mut Pipeline, key: &[u8], value: &RdbValue, deadline_ms: Option<u64>) {
+    add_value_within(commands, key, value, deadline_ms, MAX_RESTORED_STREAM_BYTES)
+}
+
+fn add_value_within(
+    commands: &mut Pipeline,
+    key: &[u8],
+    value: &RdbValue,
+    deadline_ms: Option<u64>,
+    max_stream_bytes: usize,
+) {
+    let measure_stream = |stream: &Stream| -> usize {
+        let fields = stream.iter_from(StreamId::MIN).flat_map(|entry| entry.iter_fields());
+        fields.map(|(name, value)| name.len() + value.len() + FIELD_OVERHEAD_BYTES).sum()
+    };
+    if !matches!(value, RdbValue::Stream(stream) if measure_stream(stream) > max_stream_bytes) {
+        return commands.add_replacement(key, value, deadline_ms);
+    }
+    let mut parts = Pipeline::new(commands.slot);
+    parts.add_replacement(key, value, deadline_ms);
+    parts.iter_requests().for_each(|request| commands.add_request(request));
 }
 
 pub fn add_clear(commands: &mut Pipeline) {
@@ -321,4 +349,35 @@ fn add_list_command(
     let items: Vec<_> = items.collect();
     let items: Vec<_> = items.iter().map(String::as_bytes).collect();
     commands.add_command(&[prefix, &items, suffix].concat());
+}
+
+#[cfg(test)]
+mod tests {
+    use std::borrow::Cow;
+
+    use tercet_data::stream::encode_items;
+
+    use super::*;
+    use crate::live::script::create_commands;
+
+    #[test]
+    fn large_stream_is_written_by_entries() {
+        let (mut stream, items) = (
+            Stream::default(),
+            encode_items(&[&b"name"[..], &Vec::from_iter(rand::random_iter().take(1 << 20))]),
+        );
+        for index in 1..=20 {
+            let id = StreamId { sequence: index, ..StreamId::MIN };
+            stream.apply(&StreamDelta::Append { id, items: &items }).unwrap();
+        }
+        let mut commands = create_commands(0, Dialect::Valkey.into());
+        add_value_within(
+            &mut commands,
+            b"key",
+            &RdbValue::Stream(Cow::Owned(stream)),
+            None,
+            20 << 20,
+        );
+        assert!(commands.iter_requests().all(|request| request.len() < 2 << 20));
+    }
 }

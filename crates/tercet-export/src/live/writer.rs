@@ -20,7 +20,7 @@ use tercet_resp::{SLOT_COUNT, Value};
 use super::claim::{Claim, RunKey};
 use super::script::{Marker, MarkerFormat, Requirements, create_commands};
 use super::target::Target;
-use super::translation::{add_clear, is_cached_count, translate_effects};
+use super::translation::{add_clear, add_value, is_cached_count, translate_effects};
 use crate::compatibility::limit_field_deadlines;
 use crate::snapshot::{Snapshot, SnapshotBuilder};
 
@@ -184,7 +184,8 @@ impl Writer {
         let mut commands = create_commands(slot, self.target.get_value_format(slot));
         add_clear(&mut commands);
         let key_count = visit_keys(table, 0, |key, value, deadline_ms| {
-            commands.add_replacement(
+            add_value(
+                &mut commands,
                 key,
                 &limit_field_deadlines(value, self.target.dialect),
                 deadline_ms,
