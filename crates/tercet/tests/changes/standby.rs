@@ -509,3 +509,15 @@ fn cluster_with_full_disks_can_be_demoted() {
     });
     cluster.run_command(&["demote"]);
 }
+
+#[test]
+fn listing_of_an_incomplete_standby_is_refused() {
+    let [source, standby] = start_two_clusters();
+    call_all(&mut source.connect(), &["SET a missing"]);
+    let _exporter = start_export(&source, &standby, &["--slots", "0-0"]);
+    let reply = standby.connect().call(["KEYS", "a*"]);
+    tercet_testkit::expect_known_failure(match reply.as_array() {
+        Some([]) => Err("KEYS omits the keys of a slot that has not been copied".to_owned()),
+        _ => Ok(()),
+    });
+}
