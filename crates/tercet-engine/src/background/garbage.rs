@@ -23,6 +23,8 @@ struct Correction {
     /// The correction ends when the oldest section is rewritten with a later one.
     oldest_section_lsn: Lsn,
     live_bytes: u64,
+    /// The result of [`sum_superseded_large_key_bytes`] at that time.
+    superseded_large_key_bytes: u64,
 }
 
 #[derive(Default)]
@@ -33,8 +35,12 @@ pub struct GarbageEstimator {
 impl GarbageEstimator {
     /// `sections` are all of one slot.
     pub fn estimate_bytes<F: FileSystem>(&self, sections: &[Section<F>]) -> u64 {
-        let correction = self.corrections.get(&sections[0].slot);
-        estimate_max_bytes(sections).saturating_sub(correction.map_or(0, |entry| entry.live_bytes))
+        let max_bytes = estimate_max_bytes(sections);
+        let Some(correction) = self.corrections.get(&sections[0].slot) else { return max_bytes };
+        // Deleting the sampled keys does not raise `max_bytes`, which has counted their size already.
+        let superseded_bytes = sum_superseded_large_key_bytes(sections)
+            .saturating_sub(correction.superseded_large_key_bytes);
+        max_bytes.saturating_sub(correction.live_bytes).max(superseded_bytes.min(max_bytes))
     }
 
     /// Sets the estimate of the slot with `sections`, as far as that lowers it.
@@ -43,6 +49,7 @@ impl GarbageEstimator {
             generation: sections[0].generation,
             oldest_section_lsn: sections[0].last_lsn,
             live_bytes: estimate_max_bytes(sections).saturating_sub(garbage_bytes),
+            superseded_large_key_bytes: sum_superseded_large_key_bytes(sections),
         };
         self.corrections.insert(sections[0].slot, correction);
     }
@@ -68,10 +75,14 @@ fn estimate_max_bytes<F: FileSystem>(sections: &[Section<F>]) -> u64 {
     let mean_key_bytes = oldest
         .estimate_compressed_bytes(oldest.uncompressed_bytes - large_key_bytes)
         / oldest.key_count.max(1);
-    let superseded_bytes = sections[1..].iter().map(|section| {
-        section.contents().replacement_count * mean_key_bytes + section.superseded_large_key_bytes
-    });
-    superseded_bytes.sum::<u64>().clamp(sum_disk_bytes(&sections[1..]), sum_disk_bytes(sections))
+    let replacement_count: u64 =
+        sections[1..].iter().map(|section| section.contents().replacement_count).sum();
+    (replacement_count * mean_key_bytes + sum_superseded_large_key_bytes(sections))
+        .clamp(sum_disk_bytes(&sections[1..]), sum_disk_bytes(sections))
+}
+
+fn sum_superseded_large_key_bytes<F: FileSystem>(sections: &[Section<F>]) -> u64 {
+    sections[1..].iter().map(|section| section.superseded_large_key_bytes).sum()
 }
 
 /// Returns the share of the bytes of `slots` that is garbage, from evenly spaced blocks.

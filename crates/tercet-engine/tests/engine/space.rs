@@ -388,6 +388,36 @@ fn keys_that_a_sample_found_live_are_reclaimed_once_deleted() {
 }
 
 #[test]
+fn large_keys_that_a_sample_found_live_are_reclaimed_once_deleted() {
+    const KEY_COUNT: u64 = 32;
+    const VALUE_LENGTH: usize = 1_000_000;
+    let config = EngineConfig {
+        memtable_bytes: 4 << 20,
+        max_unflushed_wal_bytes: 8 << 20,
+        compaction_step_bytes: 512 << 10,
+        ..create_config()
+    };
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), config).unwrap();
+    for slot in 0..4 {
+        node.commit(slot, [encode_set("small", b"value")]).unwrap();
+    }
+    node.flush();
+    for key in 0..KEY_COUNT {
+        let set = encode_set(&key.to_string(), &generate_bytes(key, VALUE_LENGTH));
+        node.commit(key as u16 % 4, [set]).unwrap();
+        node.run_background_steps().unwrap();
+    }
+    (0..2).for_each(|_| node.flush());
+    let full_bytes = node.engine.get_statistics().run_bytes;
+    for key in 0..KEY_COUNT {
+        node.commit(key as u16 % 4, [encode_delete(&key.to_string())]).unwrap();
+    }
+    (0..2).for_each(|_| node.flush());
+    let run_bytes = node.engine.get_statistics().run_bytes;
+    assert!(run_bytes < full_bytes / 5, "run_bytes {run_bytes}, full_bytes {full_bytes}");
+}
+
+#[test]
 fn slot_with_updates_is_merged_early_and_alone() {
     let mut node = open_large_node();
     let mut max_read_bytes = 0;
