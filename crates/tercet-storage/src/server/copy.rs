@@ -23,6 +23,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A slot whose snapshot yields no data for this long gets a request of its own.
 const SLOW_SNAPSHOT_DELAY: Duration = Duration::from_secs(2);
+/// A peer whose reads hang never starts a queued snapshot, so the request then goes to another.
+const MAX_QUEUE_DURATION: Duration = Duration::from_secs(10);
 /// After this long, a claim's large response stops waiting for that of a peer that may be slow.
 const LARGE_RESPONSE_DELAY: Duration = Duration::from_secs(2);
 
@@ -145,6 +147,7 @@ async fn receive_copy(
         let is_slow =
             response_bytes == 0 && !is_queued && data_time.elapsed() >= SLOW_SNAPSHOT_DELAY;
         if response.is_last
+            || (is_queued && start_time.elapsed() >= MAX_QUEUE_DURATION)
             || receiver.has_reached_limit(node)?
             || !node.lock_replica().is_copy_active(id)
             || (is_slow && receiver.handle_slow_peer(node))

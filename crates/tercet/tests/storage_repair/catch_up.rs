@@ -3,10 +3,10 @@
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use tercet_log::HashRange;
 use tercet_log::message::{
     ReadClass, ReadError, ReadItem, ReadOperation, ReadRequest, ReadResponse, ReadTarget,
 };
+use tercet_log::{HashRange, SlotRange};
 use tercet_net::Service;
 use tercet_testkit::{Cluster, KnownLimits, NodeIndex, Proxy, Role, wait_until};
 
@@ -128,6 +128,36 @@ fn lagging_replica_does_not_report_the_end_of_a_log_to_a_follower() {
         }
     });
     assert!(matches!(item, ReadItem::Failed { error: ReadError::Behind { .. }, .. }), "{item:?}");
+}
+
+/// Hung disk reads, or a paused learner, keep a peer's permits in the same way for 60 s or more.
+#[test]
+fn drain_completes_although_one_source_starts_no_snapshot() {
+    let (mut cluster, [drained, source, _]) =
+        crate::start_cluster(crate::configure_cluster().env("TERCET_MAX_RETAINED_WAL", "0B"));
+    (1..=20).for_each(|generation| crate::write_generation(&cluster, generation));
+    let (wire, address) = (WireClient::connect(&cluster), cluster.node(source).address.clone());
+    let storage_node = find_storage_node(&wire.read_topology(), &address);
+    let _connection = wire.run(async {
+        let mut connection = wire.network.connect(&address, Service::Copy).await.unwrap();
+        let make_target = |slot| ReadTarget { slot, owner_epoch: None, min_lsn: 0 };
+        let targets = Vec::from_iter(SlotRange::ALL.iter().map(make_target));
+        let snapshots = std::iter::repeat_n(ReadOperation::ReadSnapshots { targets }, 16);
+        for operation in [ReadOperation::GrantResponses { count: 0 }].into_iter().chain(snapshots) {
+            let request =
+                ReadRequest { request_id: 0, storage_node, class: ReadClass::Planned, operation };
+            connection.send(&request).await.unwrap();
+        }
+        connection
+    });
+    cluster.run_command(&["freeze-moves"]);
+    let learner = cluster.add_node(Role::Storage, "a");
+    crate::wait_until_ready(&cluster, learner);
+    cluster.run_command(&["drain", "--no-wait", &cluster.node(drained).address]);
+    wait_until("the learner has all slots", Duration::from_secs(50), || {
+        read_metric(&cluster, learner, "member_slots") == Some(16_384)
+    });
+    assert!(read_metric(&cluster, learner, "installed_snapshots_total") > Some(0));
 }
 
 #[test]
