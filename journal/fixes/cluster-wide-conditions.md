@@ -13,3 +13,5 @@
 
 - **Kept:** an evacuation that finds cold successors is still reverted, because slow writes are better than refused reads. Interim successors are still released all at once, which costs only memory.
 - **Cost:** none measured.
+- **Open:** a zone whose links are throttled to 10 kB/s keeps its slots while its commits still progress (`throttled_zone_serves_no_slots`). Evacuating by commit latency was considered and not built:
+  a node without slots commits nothing, so it would seem recovered at once. The round trips would have to be measured with large packets.

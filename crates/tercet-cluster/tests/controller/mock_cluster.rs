@@ -48,6 +48,7 @@ pub struct MockNode {
     /// Added to the round trips to all zones.
     pub link_delay: Duration,
     pub queue_delay: Duration,
+    pub commit_latency: Option<Duration>,
     pub is_saturated: bool,
     pub is_successor_ready: bool,
     pub sends_brief_reports: bool,
@@ -367,6 +368,7 @@ impl MockCluster {
                     partly_resident_slot_count: node.loading_slot_count,
                     awaited_hot_key_count: node.awaited_hot_key_count,
                     is_cold: node.is_cold,
+                    commit_latency: node.commit_latency,
                     is_catching_up: node.is_catching_up,
                     read_replicas: (topology.list_followed_primaries(id).into_iter())
                         .filter(|_| node.awaited_hot_key_count == 0)
