@@ -1,10 +1,11 @@
 //! A large array or object: a sequence of chunks, so that a change moves few bytes.
 
-use std::ops::{Range, RangeBounds};
+use std::ops::Range;
 
 use tercet_buffer::Buffer;
 use tercet_prefetch::prefetch_bytes;
 
+use crate::chunk_list::{ChunkIterator, ChunkList};
 use crate::edit::{Editor, edit_packed};
 use crate::name_index::NameIndex;
 use crate::packed::{self, Header, Kind};
@@ -37,9 +38,9 @@ pub(crate) enum Content {
 #[derive(Clone)]
 pub(crate) struct Chunk {
     pub content: Content,
-    item_count: u32,
+    pub item_count: u32,
     /// Its ID in the name index.
-    id: u32,
+    pub id: u32,
 }
 
 impl Chunk {
@@ -110,9 +111,7 @@ pub(crate) fn fit_capacity<T>(elements: &mut Vec<T>, length: usize) {
 
 #[derive(Clone)]
 pub(crate) struct Container {
-    chunks: Vec<Chunk>,
-    /// For each chunk, the number of items up to its end.
-    end_indexes: Vec<u32>,
+    chunks: ChunkList,
     /// `None` for an array.
     names: Option<Box<NameIndex>>,
     content_length: usize,
@@ -130,8 +129,7 @@ impl Container {
     pub fn new(kind: Kind, items: &[u8]) -> Self {
         let chunks = build_chunks(kind, items);
         let mut container = Self {
-            chunks: Vec::with_capacity(chunks.len()),
-            end_indexes: Vec::with_capacity(chunks.len()),
+            chunks: ChunkList::new(),
             names: (kind == Kind::Object).then(|| Box::new(NameIndex::new())),
             content_length: 0,
             chunk_heap_bytes: 0,
@@ -146,7 +144,7 @@ impl Container {
     }
 
     pub fn len(&self) -> usize {
-        self.get_start_index(self.chunks.len())
+        self.chunks.get_item_count()
     }
 
     pub fn content_length(&self) -> usize {
@@ -155,26 +153,14 @@ impl Container {
 
     pub fn heap_bytes(&self) -> usize {
         self.chunk_heap_bytes
-            + self.chunks.capacity() * size_of::<Chunk>()
-            + self.end_indexes.capacity() * size_of::<u32>()
+            + self.chunks.heap_bytes()
             + self.names.as_ref().map_or(0, |names| size_of::<NameIndex>() + names.heap_bytes())
     }
 
-    fn get_start_index(&self, position: usize) -> usize {
-        self.end_indexes[..position].last().map_or(0, |&index| index as usize)
-    }
-
-    /// Returns the position of the chunk with item `index`, and the item's index within it.
-    #[inline]
-    fn find_chunk(&self, index: usize) -> (usize, usize) {
-        let position = self.end_indexes.partition_point(|&end| end as usize <= index);
-        (position, index - self.get_start_index(position))
-    }
-
     /// Returns the chunks from that of item `index` on, and how many of their items precede it.
-    pub fn get_chunks_from(&self, index: usize) -> (&[Chunk], usize) {
-        let (position, index_in_chunk) = self.find_chunk(index);
-        (&self.chunks[position..], index_in_chunk)
+    pub fn get_chunks_from(&self, index: usize) -> (ChunkIterator<'_>, usize) {
+        let (position, index_in_chunk) = self.chunks.find_chunk(index);
+        (self.chunks.iter_from(position), index_in_chunk)
     }
 
     #[inline]
@@ -194,11 +180,10 @@ impl Container {
             Some(ItemAddress { position, index_in_chunk, value_offset })
         };
         match (step, &self.names) {
-            (Step::Name(name), Some(names)) => {
-                names.find_positions(name).find_map(|position| search_chunk(position, step))
-            }
+            (Step::Name(name), Some(names)) => (names.find_addresses(name))
+                .find_map(|address| search_chunk(self.chunks.resolve_address(address), step)),
             (Step::Index(index), None) => {
-                let (position, index_in_chunk) = self.find_chunk(index);
+                let (position, index_in_chunk) = self.chunks.find_chunk(index);
                 search_chunk(position, Step::Index(index_in_chunk))
             }
             _ => None,
@@ -207,17 +192,15 @@ impl Container {
 
     pub fn find_item(&self, step: Step) -> Option<(usize, Value<'_>)> {
         let address = self.locate_item(step)?;
-        let value = match &self.chunks[address.position].content {
+        let value = match &self.chunks.get(address.position)?.content {
             Content::Items(bytes) => Value::from_packed(&bytes[address.value_offset..]),
             Content::Child(child) => child.document.as_value(),
         };
-        Some((self.get_start_index(address.position) + address.index_in_chunk, value))
+        Some((self.chunks.get_start_index(address.position) + address.index_in_chunk, value))
     }
 
-    pub fn append_chunks(&self, positions: impl RangeBounds<usize>, output: &mut Vec<u8>) {
-        for chunk in
-            &self.chunks[(positions.start_bound().cloned(), positions.end_bound().cloned())]
-        {
+    pub fn append_chunks(&self, positions: Range<usize>, output: &mut Vec<u8>) {
+        for chunk in self.chunks.iter_from(positions.start).take(positions.len()) {
             match &chunk.content {
                 Content::Items(bytes) => output.extend_from_slice(bytes),
                 Content::Child(child) => child.as_item().append_packed(self.kind(), output),
@@ -252,9 +235,10 @@ impl Container {
 
     /// Makes a small change within one chunk, which leaves the other names' index entries alone.
     fn try_splice_chunk(&mut self, index: usize, removed_count: usize, items: &[u8]) -> Option<()> {
-        let position = self.find_chunk(index).0.min(self.chunks.len().checked_sub(1)?);
-        let (kind, index) = (self.kind(), index - self.get_start_index(position));
-        let Chunk { content: Content::Items(bytes), item_count, id } = &mut self.chunks[position]
+        let position = self.chunks.find_chunk(index).0.min(self.chunks.len().checked_sub(1)?);
+        let (kind, index) = (self.kind(), index - self.chunks.get_start_index(position));
+        let Chunk { content: Content::Items(bytes), item_count, id } =
+            self.chunks.get_mut(position)
         else {
             return None;
         };
@@ -270,9 +254,7 @@ impl Container {
             packed::iter_items(kind, items).for_each(|item| names.insert(item.name, *id));
         }
         let growth = packed::iter_items(kind, items).count() as i32 - removed_count as i32;
-        for count in self.end_indexes[position..].iter_mut().chain([item_count]) {
-            *count = count.wrapping_add_signed(growth);
-        }
+        self.chunks.add_items(position, growth);
         self.update_chunk(position, |content| {
             if let Content::Items(bytes) = content {
                 bytes.replace_range(range, items.len()).copy_from_slice(items);
@@ -284,7 +266,7 @@ impl Container {
 
     #[inline]
     fn update_chunk<R>(&mut self, position: usize, update: impl FnOnce(&mut Content) -> R) -> R {
-        let (kind, chunk) = (self.kind(), &mut self.chunks[position]);
+        let (kind, chunk) = (self.kind(), self.chunks.get_mut(position));
         let (old_length, old_heap_bytes) = chunk.measure_sizes(kind);
         let result = update(&mut chunk.content);
         let (length, heap_bytes) = chunk.measure_sizes(kind);
@@ -295,7 +277,7 @@ impl Container {
 
     /// Makes item `index` the first of its chunk, and returns that chunk's position.
     fn split_before(&mut self, index: usize) -> usize {
-        let (position, head_count) = self.find_chunk(index);
+        let (position, head_count) = self.chunks.find_chunk(index);
         match self.chunks.get(position) {
             Some(Chunk { content: Content::Items(bytes), item_count, .. }) if head_count > 0 => {
                 let offset = packed::find_item_range(self.kind(), bytes, head_count, 0).start;
@@ -330,15 +312,15 @@ impl Container {
         if chunk.measure_sizes(kind).0 > TARGET_BYTES / 2 || count > TARGET_COUNT / 2 {
             return;
         }
-        let fits_one_chunk = |pair: &[Chunk]| {
-            pair.iter().map(|chunk| chunk.measure_sizes(kind).0).sum::<usize>() <= TARGET_BYTES
-                && pair.iter().map(|chunk| chunk.item_count as usize).sum::<usize>() <= TARGET_COUNT
+        let fits_one_chunk = |&start: &usize| {
+            let mut chunks = self.chunks.iter_from(start);
+            chunks.next().zip(chunks.next()).is_some_and(|(left, right)| {
+                left.measure_sizes(kind).0 + right.measure_sizes(kind).0 <= TARGET_BYTES
+                    && (left.item_count + right.item_count) as usize <= TARGET_COUNT
+            })
         };
-        let mut pairs = (position.saturating_sub(1)..=position).map(|start| start..start + 2);
-        if let Some(pair) =
-            pairs.find(|pair| self.chunks.get(pair.clone()).is_some_and(fits_one_chunk))
-        {
-            self.rebuild_chunks(pair);
+        if let Some(start) = (position.saturating_sub(1)..=position).find(fits_one_chunk) {
+            self.rebuild_chunks(start..start + 2);
         }
     }
 
@@ -350,8 +332,8 @@ impl Container {
     }
 
     fn replace_chunks(&mut self, positions: Range<usize>, mut chunks: Vec<Chunk>) {
-        let (kind, start) = (self.kind(), positions.start);
-        for chunk in &self.chunks[positions.clone()] {
+        let kind = self.kind();
+        for chunk in self.chunks.iter_from(positions.start).take(positions.len()) {
             let (length, heap_bytes) = chunk.measure_sizes(kind);
             self.content_length -= length;
             self.chunk_heap_bytes -= heap_bytes;
@@ -369,18 +351,10 @@ impl Container {
                 chunk.visit_names(|name| names.insert(name, chunk.id));
             }
         }
-        let chunk_count = self.chunks.len() - positions.len() + chunks.len();
-        fit_capacity(&mut self.chunks, chunk_count);
-        self.chunks.splice(positions, chunks);
-        self.end_indexes.truncate(start);
-        fit_capacity(&mut self.end_indexes, chunk_count);
-        let mut end_index = self.get_start_index(start) as u32;
-        for (position, chunk) in self.chunks.iter().enumerate().skip(start) {
-            end_index += chunk.item_count;
-            self.end_indexes.push(end_index);
+        self.chunks.replace_chunks(positions, chunks, |chunk, address| {
             if let Some(names) = &mut self.names {
-                names.set_position(chunk.id, position);
+                names.set_address(chunk.id, address);
             }
-        }
+        });
     }
 }

@@ -8,6 +8,7 @@
 #![forbid(unsafe_code)]
 
 mod budget;
+mod chunk_list;
 mod container;
 mod delta;
 mod document;

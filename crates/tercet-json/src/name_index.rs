@@ -8,6 +8,7 @@ use std::sync::LazyLock;
 use ahash::RandomState;
 use tercet_prefetch::prefetch_value;
 
+use crate::chunk_list::ChunkAddress;
 use crate::container::fit_capacity;
 
 const MAX_MEAN_BUCKET_LENGTH: usize = 24;
@@ -39,27 +40,27 @@ impl Entry {
 pub(crate) struct NameIndex {
     buckets: Vec<Vec<Entry>>,
     entry_count: usize,
-    /// By ID, the position of each chunk. Chunks move, so entries hold IDs.
-    positions: Vec<u32>,
+    /// By ID, the address of each chunk. Chunks move, so entries hold IDs.
+    addresses: Vec<ChunkAddress>,
     free_ids: Vec<u32>,
 }
 
 impl NameIndex {
     pub fn new() -> Self {
-        Self { buckets: vec![Vec::new()], entry_count: 0, positions: vec![], free_ids: vec![] }
+        Self { buckets: vec![Vec::new()], entry_count: 0, addresses: vec![], free_ids: vec![] }
     }
 
     /// Assumes the mean spare capacity of a bucket.
     pub fn heap_bytes(&self) -> usize {
         (self.entry_count + self.buckets.len() * BUCKET_GROWTH_COUNT) * size_of::<Entry>()
             + self.buckets.capacity() * size_of::<Vec<Entry>>()
-            + (self.positions.capacity() + self.free_ids.capacity()) * size_of::<u32>()
+            + (self.addresses.capacity() + self.free_ids.capacity()) * size_of::<u32>()
     }
 
     pub fn allocate_id(&mut self) -> u32 {
         self.free_ids.pop().unwrap_or_else(|| {
-            self.positions.push(0);
-            self.positions.len() as u32 - 1
+            self.addresses.push(ChunkAddress::default());
+            self.addresses.len() as u32 - 1
         })
     }
 
@@ -67,8 +68,8 @@ impl NameIndex {
         self.free_ids.push(chunk_id);
     }
 
-    pub fn set_position(&mut self, chunk_id: u32, position: usize) {
-        self.positions[chunk_id as usize] = position as u32;
+    pub fn set_address(&mut self, chunk_id: u32, address: ChunkAddress) {
+        self.addresses[chunk_id as usize] = address;
     }
 
     #[inline]
@@ -78,16 +79,16 @@ impl NameIndex {
         if index < self.buckets.len() { index } else { index - modulus / 2 }
     }
 
-    /// The positions of the chunks that may have `name`.
+    /// The addresses of the chunks that may have `name`.
     #[inline]
-    pub fn find_positions(&self, name: &[u8]) -> impl Iterator<Item = usize> {
+    pub fn find_addresses(&self, name: &[u8]) -> impl Iterator<Item = ChunkAddress> {
         let expected = Entry::new(name, 0);
         let bucket = &self.buckets[self.find_bucket(expected)][..];
         prefetch_value(bucket);
         bucket
             .iter()
             .filter(move |entry| entry.hash() == expected.hash())
-            .map(|entry| self.positions[entry.chunk_id()] as usize)
+            .map(|entry| self.addresses[entry.chunk_id()])
     }
 
     pub fn insert(&mut self, name: &[u8], chunk_id: u32) {

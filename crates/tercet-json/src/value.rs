@@ -2,7 +2,8 @@
 
 use std::cmp::Ordering;
 
-use crate::container::{Chunk, Container, Content};
+use crate::chunk_list::ChunkIterator;
+use crate::container::{Container, Content};
 use crate::packed::{self, Header, Kind};
 use crate::{MAX_DEPTH, Step};
 
@@ -146,7 +147,7 @@ impl<'a> Value<'a> {
             Self::String(text) => output.extend_from_slice(text),
             Self::Array(items) | Self::Object(items) => match items.0 {
                 Items::Packed(_, bytes) => output.extend_from_slice(bytes),
-                Items::Chunked(container) => container.append_chunks(.., output),
+                Items::Chunked(container) => container.append_chunks(0..usize::MAX, output),
             },
             _ => {}
         }
@@ -281,7 +282,7 @@ impl<'a> Collection<'a> {
 
     pub fn iter_from(self, index: usize) -> impl Iterator<Item = Item<'a>> {
         let (bytes, (chunks, skipped_count)) = match self.0 {
-            Items::Packed(_, bytes) => (bytes, (&[][..], index)),
+            Items::Packed(_, bytes) => (bytes, (ChunkIterator::default(), index)),
             Items::Chunked(container) => (&[][..], container.get_chunks_from(index)),
         };
         ItemIterator { kind: self.kind(), bytes, chunks }.skip(skipped_count)
@@ -292,7 +293,7 @@ struct ItemIterator<'a> {
     kind: Kind,
     /// The rest of the current chunk.
     bytes: &'a [u8],
-    chunks: &'a [Chunk],
+    chunks: ChunkIterator<'a>,
 }
 
 impl<'a> Iterator for ItemIterator<'a> {
@@ -301,7 +302,7 @@ impl<'a> Iterator for ItemIterator<'a> {
     #[inline]
     fn next(&mut self) -> Option<Item<'a>> {
         while self.bytes.is_empty() {
-            match &self.chunks.split_off_first()?.content {
+            match &self.chunks.next()?.content {
                 Content::Items(bytes) => self.bytes = bytes,
                 Content::Child(child) => return Some(child.as_item()),
             }

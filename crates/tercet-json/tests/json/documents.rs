@@ -164,3 +164,24 @@ fn object_stays_compact_while_it_grows_and_shrinks() {
         assert_eq!(members.get(Step::Name(name.as_bytes())).is_some(), index % 10 == 0, "{name}");
     }
 }
+
+#[test]
+fn document_with_many_blocks_of_chunks_follows_its_model() {
+    let string = format!("\"{}\"", "v".repeat(150));
+    let array = format!("[{}]", join_items(4000, |_| string.clone()));
+    let object = format!("{{{}}}", join_items(4000, |index| format!("\"{index}\":{string}")));
+    let random = &mut ChaCha8Rng::seed_from_u64(0);
+    for text in [array, object] {
+        let mut model = parse_text(&text).as_bytes().to_vec();
+        let mut document = Document::from_packed(&model);
+        for _ in 0..40 {
+            for _ in 0..100 {
+                let encoded = generate_delta(document.as_value(), random);
+                let delta = Delta::decode(&encoded).unwrap();
+                document.apply_delta(&delta).unwrap();
+                apply_to_packed(&mut model, &delta).unwrap();
+            }
+            assert_contents(&document, &model);
+        }
+    }
+}
