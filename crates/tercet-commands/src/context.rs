@@ -144,6 +144,12 @@ impl<'a, 't> Context<'a, 't> {
         self.wall_clock_ms.is_some()
     }
 
+    /// Call before any change, if the effects will repeat `name_bytes` that no estimate can know.
+    pub(crate) fn check_repeated_bytes(&self, name_bytes: usize) -> CommandResult {
+        let is_reserved = name_bytes * crate::EFFECT_COPY_COUNT <= self.spare_bytes;
+        if is_reserved { Ok(()) } else { Err(CommandError::NeedsMemory) }
+    }
+
     /// Records the event of a change that has just been made.
     #[inline]
     pub(crate) fn emit_event(&mut self, class: EventClasses, name: &'static str, key: &[u8]) {

@@ -7,9 +7,11 @@ use tercet_data::{End, KeySize, MAX_STRING_BYTES, SlotTable, ValueView};
 use tercet_resp::parse_integer;
 
 use crate::arguments::resolve_index_range;
+use crate::changes::has_reference_policy;
 use crate::handlers::json::cost::JsonExtent;
 use crate::handlers::sorted_set::range::{RangeKind, count_range_members};
 use crate::handlers::standby;
+use crate::handlers::stream::read::measure_reads;
 use crate::key_parts::KeyPart;
 use crate::{AclCategories, CommandFlags, CommandSpec, KeyFlags, UNRESERVED_BYTES};
 
@@ -20,6 +22,8 @@ pub const MAX_INLINE_COST: usize = 512 << 10;
 const MAX_MEASURED_COST: usize = 64 * MAX_INLINE_COST;
 const READ_ELEMENT_COST: usize = 64;
 const WRITE_ELEMENT_COST: usize = 256;
+/// [`WRITE_ELEMENT_COST`] includes the names in an effect, unless an argument is longer than this.
+const MAX_SHORT_NAME_BYTES: usize = 128;
 /// For the decompression and the parsing of each byte of a serialized value.
 const PAYLOAD_BYTE_COST: usize = 16;
 /// A read of so few elements is charged without a lookup. Its caller limits the reply's length.
@@ -192,6 +196,10 @@ impl CommandSpec {
         if arguments.len() > MAX_MEASURED_COST / element_cost {
             return arguments.len() * element_cost;
         }
+        let has_long_name = arguments.iter().any(|argument| argument.len() > MAX_SHORT_NAME_BYTES);
+        let name_bytes = if has_long_name { self.count_repeated_bytes(arguments) } else { 0 };
+        let change_cost = WRITE_ELEMENT_COST + name_bytes;
+        let element_cost = if self.is_write() { change_cost } else { element_cost };
         let argument_cost = arguments.iter().map(|argument| argument.len() + element_cost).sum();
         // An access to a hash's fields deletes the expired ones.
         let uses_fields = self.categories.contains(AclCategories::HASH);
@@ -205,8 +213,9 @@ impl CommandSpec {
         if needs_no_lookup || argument_cost > MAX_MEASURED_COST {
             return argument_cost;
         }
-        let estimate = Estimate { spec: self, table, now_ms, arguments, element_cost };
-        estimate.get_key_cost().saturating_add(argument_cost)
+        let estimate = Estimate { spec: self, table, now_ms, arguments, element_cost, change_cost };
+        let reference_cost = self.estimate_reference_bytes(table, now_ms, arguments);
+        estimate.get_key_cost().saturating_add(argument_cost + reference_cost)
     }
 }
 
@@ -216,6 +225,8 @@ struct Estimate<'a> {
     now_ms: u64,
     arguments: &'a [&'a [u8]],
     element_cost: usize,
+    /// For an element that is logged, even by a read.
+    change_cost: usize,
 }
 
 impl<'a> Estimate<'a> {
@@ -224,7 +235,7 @@ impl<'a> Estimate<'a> {
         match self.spec.extent {
             Extent::AllKeys | Extent::SetOptions => self.charge_each_key(|_| ALL),
             Extent::Nothing => {
-                self.table.count_expired_fields(arguments[1], self.now_ms) * WRITE_ELEMENT_COST
+                self.table.count_expired_fields(arguments[1], self.now_ms) * self.change_cost
             }
             Extent::ElementPerArgument => self.charge_each_key(|_| arguments.len()),
             Extent::CopyPerArgument => self.measure_key(arguments[1]).map_or(0, |size| {
@@ -241,21 +252,15 @@ impl<'a> Estimate<'a> {
                 let count = find_count(arguments.get(first_index..).unwrap_or(&[]), default);
                 self.charge_each_key(|_| count.saturating_mul(factor))
             }
-            Extent::StreamRead => {
-                // A group or a consumer may be named `count`.
-                let first_index = if is_keyword(arguments[1], "group") { 4 } else { 1 };
-                let mut parts = arguments[first_index..].split(|word| is_keyword(word, "streams"));
-                let options = parts.next().unwrap_or(&[]);
-                let (count, has_claim) =
-                    (find_count(options, ALL), find_operand(options, "claim").is_some());
-                self.charge_each_key(|size| match size.value {
-                    ValueView::Stream(stream) if has_claim => (stream.get_groups().values())
-                        .fold(count, |count, group| {
-                            count.saturating_add(group.pending_entries.len())
-                        }),
-                    _ => count,
+            Extent::StreamRead => (measure_reads(self.table, self.now_ms, arguments))
+                .map(|read| {
+                    let entry_count = read.new_count + read.pending_count;
+                    self.charge_elements(read.size, entry_count)
+                        + read.scanned_count * READ_ELEMENT_COST
                 })
-            }
+                .sum(),
+            // Such a trim examines the entries one by one, and can spare any number of them.
+            Extent::StreamTrim if has_reference_policy(arguments) => self.charge_each_key(|_| ALL),
             Extent::StreamTrim => {
                 self.charge_each_key(|size| count_trimmed_entries(size, arguments))
             }
@@ -308,7 +313,7 @@ impl<'a> Estimate<'a> {
         let bytes = count.saturating_mul(size.element_bytes).min(size.memory_bytes);
         bytes
             + count.min(size.element_count) * self.element_cost
-            + size.expired_field_count * WRITE_ELEMENT_COST
+            + size.expired_field_count * self.change_cost
     }
 
     fn charge_each_key(&self, count_elements: impl Fn(KeySize) -> usize) -> usize {
@@ -415,18 +420,15 @@ fn find_operand(options: &[&[u8]], keyword: &str) -> Option<usize> {
         .max()
 }
 
-fn find_count(options: &[&[u8]], default: usize) -> usize {
+pub(crate) fn has_keyword(options: &[&[u8]], keyword: &str) -> bool {
+    options.iter().any(|option| is_keyword(option, keyword))
+}
+
+pub(crate) fn find_count(options: &[&[u8]], default: usize) -> usize {
     find_operand(options, "count").unwrap_or(default)
 }
 
-fn count_trimmed_entries(size: KeySize, arguments: &[&[u8]]) -> usize {
-    // These examine the entries one by one, and can spare any number of them.
-    if arguments[2..]
-        .iter()
-        .any(|option| is_keyword(option, "acked") || is_keyword(option, "delref"))
-    {
-        return ALL;
-    }
+pub(crate) fn count_trimmed_entries(size: KeySize, arguments: &[&[u8]]) -> usize {
     let count_entries = |index: usize| match &arguments[index..] {
         [keyword, ..] if !is_keyword(keyword, "maxlen") && !is_keyword(keyword, "minid") => 0,
         // Without LIMIT, this drops at most 100 chunks.
@@ -436,7 +438,11 @@ fn count_trimmed_entries(size: KeySize, arguments: &[&[u8]]) -> usize {
         }
         _ => ALL,
     };
-    (2..arguments.len()).map(count_entries).find(|&count| count > 0).unwrap_or(0)
+    (2..arguments.len())
+        .map(count_entries)
+        .find(|&count| count > 0)
+        .unwrap_or(0)
+        .min(size.element_count)
 }
 
 /// How many members SINTERCARD or ZINTERCARD may look up in `key_count` keys. Whether it reaches its

@@ -13,6 +13,7 @@
 #![forbid(unsafe_code)]
 
 mod arguments;
+mod changes;
 mod context;
 mod cost;
 mod documentation;
@@ -53,4 +54,4 @@ pub use residency::Requirement;
 pub use spec::{CommandSpec, DataHandler, Handler, StatelessHandler};
 pub use table::ServerCommand;
 pub use tercet_rdb::Dialect;
-pub use working_memory::UNRESERVED_BYTES;
+pub use working_memory::{EFFECT_COPY_COUNT, UNRESERVED_BYTES, increase_spare_bytes};

@@ -3,10 +3,9 @@
 
 use std::collections::HashSet;
 
-use tercet_data::{KeySize, MAX_STRING_BYTES, SlotTable};
+use tercet_data::{KeySize, MAX_STRING_BYTES, SlotTable, ValueView};
 
 use crate::cost::Extent;
-use crate::handlers::json;
 use crate::handlers::sort::count_sort_candidates;
 use crate::{CommandSpec, KeyFlags};
 
@@ -17,9 +16,20 @@ pub const UNRESERVED_BYTES: usize = 2 << 20;
 /// A stored result exists as a list of elements, as the value, as effects in a growing buffer, and as
 /// the record.
 pub(crate) const STORED_COPY_COUNT: usize = 5;
+/// Pending effects are in a buffer that grows by doubling, and are then copied into the record.
+pub const EFFECT_COPY_COUNT: usize = 3;
 const RETURNED_COPY_COUNT: usize = 2;
 /// For the reference to an element in a list or a hash table.
-const ELEMENT_OVERHEAD_BYTES: usize = 40;
+pub(crate) const ELEMENT_OVERHEAD_BYTES: usize = 40;
+/// For the view and the weight of each source of a union, intersection or difference.
+const SOURCE_OVERHEAD_BYTES: usize = 128;
+
+/// The spare memory for the attempt that follows [`crate::Outcome::NeedsMemory`]. Large amounts grow in
+/// smaller steps, so that a command which fits is seldom refused.
+pub fn increase_spare_bytes(spare_bytes: usize) -> usize {
+    const MAX_DOUBLED_BYTES: usize = 32 << 20;
+    spare_bytes + if spare_bytes <= MAX_DOUBLED_BYTES { spare_bytes } else { spare_bytes / 2 }
+}
 
 impl CommandSpec {
     /// Excludes what the command takes from [`crate::Context::spare_bytes`]. The result is small unless
@@ -30,9 +40,27 @@ impl CommandSpec {
         now_ms: u64,
         arguments: &[&[u8]],
     ) -> usize {
+        let has_sources = matches!(self.group, "set" | "sorted-set") && !self.has_single_key;
+        let source_bytes = if has_sources { arguments.len() * SOURCE_OVERHEAD_BYTES } else { 0 };
+        source_bytes
+            .saturating_add(self.estimate_result_bytes(table, now_ms, arguments))
+            .saturating_add(self.estimate_change_bytes(table, now_ms, arguments))
+    }
+
+    fn estimate_result_bytes(&self, table: &SlotTable, now_ms: u64, arguments: &[&[u8]]) -> usize {
         let copy_count = if self.is_write() { STORED_COPY_COUNT } else { RETURNED_COPY_COUNT };
+        let name_bytes = if self.is_write() { self.count_repeated_bytes(arguments) } else { 0 };
+        // The effect of each stored member repeats the destination.
+        let charge_names = |size: KeySize| match size.value {
+            ValueView::Hash(_) | ValueView::Set(_) | ValueView::SortedSet(_) => {
+                size.element_count * name_bytes * EFFECT_COPY_COUNT
+            }
+            _ => 0,
+        };
         let charge_key = |size: KeySize| {
-            size.memory_bytes * copy_count + size.element_count * ELEMENT_OVERHEAD_BYTES
+            size.memory_bytes * copy_count
+                + size.element_count * ELEMENT_OVERHEAD_BYTES
+                + charge_names(size)
         };
         let keys = self.get_keys_with_flags(arguments);
         // A repeated source adds nothing to the result.
@@ -58,20 +86,21 @@ impl CommandSpec {
             // LCS refuses a larger table.
             (Extent::Product, _) => estimate_cost().min(MAX_STRING_BYTES),
             (Extent::Payload, _) => arguments[3].len() * STORED_COPY_COUNT,
-            (Extent::Json(_), _) => {
+            (Extent::Json(extent), _) => {
                 let sizes =
                     self.get_keys(arguments).filter_map(|key| table.measure_key(key, now_ms));
                 let largest_bytes = sizes.map(|size| size.memory_bytes).max();
-                json::cost::estimate_working_bytes(largest_bytes.unwrap_or(0), arguments)
+                extent.estimate_working_bytes(largest_bytes.unwrap_or(0), arguments)
             }
-            (_, "zrangestore" | "spop" | "srandmember" | "zrandmember" | "hrandfield") => {
+            (_, "zrangestore" | "srandmember" | "zrandmember" | "hrandfield") => {
                 let total_bytes = sizes.flatten().map(charge_key).sum::<usize>();
                 total_bytes.min(estimate_cost().saturating_mul(copy_count))
             }
             // Whole values are encoded without a list of their elements.
-            (_, "copy" | "rename" | "renamenx" | "bitop") => {
-                sizes.flatten().map(|size| size.memory_bytes * (STORED_COPY_COUNT - 1)).sum()
-            }
+            (_, "copy" | "rename" | "renamenx" | "bitop") => sizes
+                .flatten()
+                .map(|size| size.memory_bytes * (STORED_COPY_COUNT - 1) + charge_names(size))
+                .sum(),
             (_, name) if builds_result(name) => sizes.flatten().map(charge_key).sum(),
             _ => 0,
         }

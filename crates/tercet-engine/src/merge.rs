@@ -17,6 +17,14 @@ pub trait MergeOutput {
         true
     }
 
+    /// A string that padding extends beyond this length is not built.
+    fn get_max_padded_length(&self) -> u64 {
+        u64::MAX
+    }
+
+    /// Replaces `finish_key` for such a string, none of whose effects were added.
+    fn skip_key(&mut self, _key: &[u8], _estimated_bytes: u64) {}
+
     /// Announces that the next effect is the current one of `cursor`, unchanged.
     #[inline]
     fn prepare_copy<F: FileSystem>(&mut self, _cursor: &mut Cursor<F>) -> Result<()> {
@@ -121,7 +129,9 @@ impl<F: FileSystem> Merger<'_, F> {
         let starts_with_value = is_replacement(&sources[0])
             && cursors[sources[0]].head().is_some_and(|head| head.opcode != Opcode::Delete);
         let is_reduced = sources.len() == 1
+            && cursors[sources[0]].is_reduced
             && (starts_with_value || cursors[sources[0]].is_complete || !self.is_complete);
+        let (mut padded_length, max_padded_length) = (0, output.get_max_padded_length());
         let mut sink = EffectSink::new(output);
         // Comparing `key` right after it was copied would stall the processor.
         let mut first_index = (sources.len() == 1).then_some(sources[0]);
@@ -137,10 +147,13 @@ impl<F: FileSystem> Merger<'_, F> {
                 cursor.skip_members(key_hash, key, member_range.first)?;
                 continue;
             }
+            if head.opcode == Opcode::SetRange && !is_reduced {
+                padded_length = padded_length.max(cursor.effect().get_padded_length());
+            }
             if is_reduced {
                 sink.output.prepare_copy(cursor)?;
                 sink.add_effect(cursor.effect());
-            } else {
+            } else if padded_length <= max_padded_length {
                 reducer
                     .push(cursor.effect(), index as u64, &mut |effect| sink.add_effect(effect))
                     .map_err(convert_error)?;
@@ -149,6 +162,11 @@ impl<F: FileSystem> Merger<'_, F> {
                 return sink.result;
             }
             cursor.advance()?;
+        }
+        if padded_length > max_padded_length {
+            *reducer = Reducer::new(self.is_complete);
+            output.skip_key(key, padded_length);
+            return output.drain();
         }
         if !is_reduced {
             reducer.finish(&mut |effect| sink.add_effect(effect)).map_err(convert_error)?;

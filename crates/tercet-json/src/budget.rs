@@ -1,10 +1,11 @@
 //! The limit on the work and the temporary memory of one command on one document.
 
+use crate::path::Patterns;
 use crate::{JsonError, Result};
 
 const BASE_STEP_COUNT: usize = 16 << 10;
 const STEPS_PER_DOCUMENT_BYTE: usize = 4;
-const MAX_STEP_COUNT: usize = 32 << 20;
+pub(crate) const MAX_STEP_COUNT: usize = 32 << 20;
 const BYTES_PER_STEP: usize = 16;
 
 /// Counts steps of about 10 ns: the visit of a value, a comparison, or 16 bytes of output.
@@ -12,19 +13,33 @@ pub struct Budget {
     remaining_count: usize,
     /// For matches and text.
     spare_bytes: usize,
+    pub(crate) patterns: Patterns,
 }
 
 impl Budget {
-    pub const MAX: Self = Self { remaining_count: MAX_STEP_COUNT, spare_bytes: usize::MAX };
+    pub const MAX: Self = Self {
+        remaining_count: MAX_STEP_COUNT,
+        spare_bytes: usize::MAX,
+        patterns: Patterns::EMPTY,
+    };
 
     /// `input_bytes` is the size of the packed document and of the command's arguments.
     pub fn new(input_bytes: usize) -> Self {
         let count = BASE_STEP_COUNT + STEPS_PER_DOCUMENT_BYTE * input_bytes;
-        Self { remaining_count: count.min(MAX_STEP_COUNT), ..Self::MAX }
+        Self {
+            remaining_count: count.min(MAX_STEP_COUNT),
+            spare_bytes: usize::MAX,
+            patterns: Patterns::EMPTY,
+        }
     }
 
     pub fn with_memory_limit(self, spare_bytes: usize) -> Self {
         Self { spare_bytes, ..self }
+    }
+
+    /// Continues with the regular expressions that the command has compiled for another document.
+    pub fn with_patterns_of(self, previous: &mut Self) -> Self {
+        Self { patterns: std::mem::take(&mut previous.patterns), ..self }
     }
 
     pub(crate) fn get_spare_bytes(&self) -> usize {

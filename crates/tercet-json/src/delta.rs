@@ -183,6 +183,8 @@ pub struct DeltaList {
     document_length: usize,
     /// An upper bound of what `document_length` ignores.
     header_growth: usize,
+    replaced_bytes: usize,
+    key_bytes: usize,
     max_bytes: usize,
 }
 
@@ -195,13 +197,23 @@ impl DeltaList {
             end_offsets: SmallVec::new(),
             document_length,
             header_growth: 0,
+            replaced_bytes: 0,
+            key_bytes: 0,
             max_bytes: usize::MAX,
         }
     }
 
-    /// Makes [`Self::push`] fail once the deltas, with what each needs when it is logged, exceed `max_bytes`.
-    pub fn with_memory_limit(self, max_bytes: usize) -> Self {
-        Self { max_bytes, ..self }
+    /// Makes [`Self::push`] fail once [`Self::count_bytes`] exceeds `max_bytes`. Each delta counts
+    /// `key_bytes` for the key that its effect repeats.
+    pub fn with_memory_limit(self, max_bytes: usize, key_bytes: usize) -> Self {
+        Self { max_bytes, key_bytes, ..self }
+    }
+
+    /// The size of the deltas, with what each needs when it is logged.
+    pub fn count_bytes(&self) -> usize {
+        self.bytes.len()
+            + self.end_offsets.len() * (DELTA_OVERHEAD_BYTES + self.key_bytes)
+            + self.replaced_bytes / REPLACED_BYTE_DIVISOR
     }
 
     pub fn is_empty(&self) -> bool {
@@ -265,8 +277,7 @@ impl DeltaList {
     pub fn replace_value(&mut self, location: Location, old: Value, new: Value) -> Result<()> {
         self.document_length = self.document_length.saturating_sub(old.packed_length());
         if !location.is_root() {
-            self.max_bytes =
-                self.max_bytes.saturating_sub(old.packed_length() / REPLACED_BYTE_DIVISOR);
+            self.replaced_bytes += old.packed_length();
         }
         self.push(location, Operation::Replace(new))
     }
@@ -318,7 +329,7 @@ impl DeltaList {
             return Err(JsonError::TooCostly("its changes exceed 128 MiB"));
         }
         self.end_offsets.push(output.len());
-        if output.len() + self.end_offsets.len() * DELTA_OVERHEAD_BYTES > self.max_bytes {
+        if self.count_bytes() > self.max_bytes {
             return Err(JsonError::OutOfMemory);
         }
         Ok(())

@@ -258,7 +258,7 @@ impl Encoder {
             Some(_) => format::STREAM_WITH_PRODUCERS,
             None => format::STREAM_WITH_ACTIVE_TIMES,
         });
-        self.write_length(stream.iter_chunk_bounds().len() as u64);
+        self.write_length(stream.get_chunk_count() as u64);
         let mut entries = stream.iter_from(StreamId::MIN);
         for (entry_count, _) in stream.iter_chunk_bounds() {
             let entries: Vec<_> = entries.by_ref().take(entry_count).collect();

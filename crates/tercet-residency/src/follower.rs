@@ -317,6 +317,11 @@ impl Follower {
         if is_adopted && is_exact { Ok(Some(state.table)) } else { Err(Diverged) }
     }
 
+    /// Counts a snapshot as followed memory while it is being read.
+    pub(crate) fn create_reservation(&self) -> Reservation {
+        self.table_memory.create_sibling()
+    }
+
     /// Returns the records to apply, and the LSN after which records are retained.
     fn take_records(&self, max_lsn: Lsn) -> (Vec<Record>, Lsn) {
         let inbox = &mut *self.inbox.lock();

@@ -136,6 +136,11 @@ impl Reservation {
         Self { bytes: AtomicU64::new(0), total_bytes }
     }
 
+    /// Returns another, empty part of the same total.
+    pub fn create_sibling(&self) -> Self {
+        Self::new(self.total_bytes.clone())
+    }
+
     pub fn get_bytes(&self) -> u64 {
         self.bytes.load(Relaxed)
     }

@@ -79,6 +79,13 @@ pub(crate) fn execute_restore(context: &mut Context, arguments: &[&[u8]]) -> Com
     {
         stream.to_mut().remove_deduplication();
     }
+    context.check_repeated_bytes(match &value {
+        RdbValue::Set(members) => members.len() * key.len(),
+        RdbValue::SortedSet(entries) => entries.len() * key.len(),
+        RdbValue::Hash(fields) => fields.len() * key.len(),
+        RdbValue::Stream(stream) => stream.count_repeated_bytes(key.len()),
+        RdbValue::String(_) | RdbValue::List(_) | RdbValue::Json(_) => 0,
+    })?;
     context.reply.write_ok();
     if deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms) {
         return delete_key(context, key).map(drop);

@@ -1,5 +1,7 @@
 //! Commands that apply to a key of any type.
 
+use tercet_data::ValueView;
+
 use crate::arguments::{Options, parse_integer_in_range};
 use crate::{CommandError, CommandResult, Context, EventClasses};
 
@@ -39,12 +41,23 @@ pub(crate) fn execute_type(context: &mut Context, arguments: &[&[u8]]) -> Comman
 }
 
 /// Returns whether RENAME or COPY may write `key`. A key that they overwrite counts as new.
-fn prepare_destination(context: &mut Context, key: &[u8], overwrites: bool) -> CommandResult<bool> {
+fn prepare_destination(
+    context: &mut Context,
+    [source, key]: [&[u8]; 2],
+    overwrites: bool,
+) -> CommandResult<bool> {
     let is_present = context.transaction.contains_key(key)?;
-    if is_present && overwrites {
+    if is_present && !overwrites {
+        return Ok(false);
+    }
+    let size = context.transaction.table().measure_key(source, context.transaction.now_ms());
+    if let Some(ValueView::Stream(stream)) = size.map(|size| size.value) {
+        context.check_repeated_bytes(stream.count_repeated_bytes(key.len()))?;
+    }
+    if is_present {
         context.emit_event(EventClasses::NEW_KEY, "new", key);
     }
-    Ok(overwrites || !is_present)
+    Ok(true)
 }
 
 /// Returns whether the key was renamed.
@@ -57,7 +70,7 @@ fn rename_key(
     if !context.transaction.contains_key(source)? {
         return Err(CommandError::NoSuchKey);
     }
-    if source == destination || !prepare_destination(context, destination, overwrites)? {
+    if source == destination || !prepare_destination(context, [source, destination], overwrites)? {
         return Ok(false);
     }
     context.transaction.rename(source, destination)?;
@@ -99,7 +112,7 @@ pub(crate) fn execute_copy(context: &mut Context, arguments: &[&[u8]]) -> Comman
         return Err("source and destination objects are the same".into());
     }
     let is_copied = context.transaction.contains_key(source)?
-        && prepare_destination(context, destination, overwrites)?
+        && prepare_destination(context, [source, destination], overwrites)?
         && context.transaction.copy(source, destination)?;
     super::finish_counted_change(
         context,

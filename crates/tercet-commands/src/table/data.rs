@@ -521,7 +521,7 @@ fn define_stream_commands() -> Vec<CommandSpec> {
             .with_keys(Streams(1), "RO access"),
         define_data("xreadgroup", -7, "write blocking @stream", bind!(read::execute_xread, true))
             .with_keys(Streams(4), "RO access")
-            .with_difference("Has the option `CLAIM` of Redis 8, which takes time in proportion to the group's pending entries."),
+            .with_difference("Has the option `CLAIM` of Redis 8."),
         define_data("xrevrange", -4, "readonly @stream", bind!(stream::execute_xrange, Back)).with_key("RO access"),
         define_data("xsetid", -3, "write denyoom fast @stream", stream::execute_xsetid).with_key("RW update"),
         define_data("xtrim", -4, "write @stream", stream::execute_xtrim)

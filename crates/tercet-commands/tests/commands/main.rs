@@ -1,6 +1,7 @@
 //! Behaviour that the differential test cannot compare: time, randomness, limits and metadata.
 
 mod blocking;
+mod cases;
 mod cost;
 mod deduplication;
 mod expiry;
@@ -8,6 +9,7 @@ mod json;
 mod later_commands;
 mod limits;
 mod metadata;
+mod replay;
 mod sampling;
 mod upstream_fixes;
 

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use tercet_commands::{
     BlockRequest, CommandError, CommandResult, CommandSpec, MAX_INLINE_COST, Outcome,
+    increase_spare_bytes,
 };
 use tercet_pipeline::{SlotScope, WaitReason};
 
@@ -73,7 +74,7 @@ impl ServerContext<'_> {
                     continue;
                 }
                 Outcome::NeedsMemory => {
-                    self.execution.spare_bytes *= 2;
+                    self.execution.spare_bytes = increase_spare_bytes(self.execution.spare_bytes);
                     continue;
                 }
                 Outcome::ReplyTooLarge { length } if spec.is_pure_read() => {

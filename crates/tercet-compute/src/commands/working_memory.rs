@@ -1,14 +1,11 @@
 //! Reserves the memory that a command, or a transaction or script so far, adds to the node.
 
-use tercet_commands::{CommandResult, CommandSpec, MAX_INLINE_COST};
+use tercet_commands::{CommandResult, CommandSpec, EFFECT_COPY_COUNT, MAX_INLINE_COST};
 
 use super::ServerContext;
 use crate::execution::{UNRESERVED_BYTES, make_unserved_error};
 use crate::residency::Reservation;
 use crate::slot_store::SlotStore;
-
-/// Pending effects are in a buffer that grows by doubling, and are then copied into the record.
-const EFFECT_COPY_COUNT: usize = 3;
 
 impl ServerContext<'_> {
     /// Waits, with the slot locked, until there is memory for a command of `cost`. A failure rolls the

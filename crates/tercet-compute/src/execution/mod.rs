@@ -125,6 +125,8 @@ pub(crate) struct Execution {
     /// The setting of CLIENT NO-TOUCH.
     pub is_no_touch: bool,
     pub has_valkey_json_replies: bool,
+    /// The command has been blocked before.
+    pub is_retry: bool,
     /// No reply can reach the client.
     pub is_client_reset: bool,
     /// The length at which the next command's reply is discarded.
@@ -191,6 +193,7 @@ impl Execution {
             uses_committed_view: false,
             is_no_touch: false,
             has_valkey_json_replies: false,
+            is_retry: false,
             is_client_reset: false,
             max_reply_bytes: usize::MAX,
             spare_bytes: UNRESERVED_BYTES,
@@ -350,7 +353,8 @@ impl Execution {
             && table.has_uncommitted_writes()
             && spec.name != "sort_ro"
             && spec.get_keys(arguments).all(|key| table.can_read_committed(key, self.now_ms));
-        let (uses_committed_view, is_retry) = (self.uses_committed_view, self.is_serving_waiters);
+        let (uses_committed_view, is_retry) =
+            (self.uses_committed_view, self.is_retry || self.is_serving_waiters);
         self.flags |= spec.flags;
         if spec.is_write() && self.effects.capacity() == 0 {
             self.effects = self.worker.take_buffer();

@@ -1,6 +1,7 @@
 //! Fetches the keys that a command needs and that are not in memory.
 
-use std::collections::HashMap;
+use std::cell::LazyCell;
+use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -233,7 +234,8 @@ impl Execution {
     ) -> CommandResult {
         let node = self.worker.node;
         // The keys that a command has missed one by one must stay until it has run.
-        if self.missed_keys.is_empty() {
+        let has_missed_keys = !self.missed_keys.is_empty();
+        if !has_missed_keys {
             self.evict_for_fetches()?;
         }
         let keys_for_events = self.find_keys_for_events(spec, arguments);
@@ -249,12 +251,31 @@ impl Execution {
             return Err(CommandError::NotResident);
         }
         let (residency, table, log) = (&node.ownership.residency, &mut owned.table, &owned.log);
+        let observers = &owned.observers;
         let (start, old_bytes) = (std::time::Instant::now(), table.memory_bytes());
         node.running_scripts.begin_fetch(slot);
         let is_thrashing = residency.is_slot_thrashing(slot);
-        let check_memory = |table: &SlotTable| {
-            let added_bytes = table.memory_bytes().saturating_sub(old_bytes);
-            match FetchedMemory::is_permitted(added_bytes, &residency.memory) {
+        let declared_keys = LazyCell::new(|| HashSet::<_>::from_iter(spec.get_keys(arguments)));
+        let is_pinned = |key: &[u8]| {
+            has_missed_keys
+                || observers.as_ref().is_some_and(|observers| observers.is_waiter_key(key))
+                || declared_keys.contains(key)
+        };
+        let (fetched_memory, now_ms) = (&mut self.fetched_memory, self.now_ms);
+        let mut counted_bytes = old_bytes;
+        let mut check_memory = async |table: &mut SlotTable| {
+            fetched_memory.add_bytes(table.memory_bytes().saturating_sub(counted_bytes));
+            // The evictor cannot lock this slot, but makes room in the others once it sees the growth.
+            node.slots.finish_table_update(slot, table);
+            residency.memory.sample_usage(&*node.slots);
+            fetched_memory.try_release(&residency.memory, table, now_ms, is_pinned);
+            counted_bytes = table.memory_bytes();
+            node.slots.finish_table_update(slot, table);
+            let has_memory = FetchedMemory::wait_for_eviction(
+                counted_bytes.saturating_sub(old_bytes),
+                &residency.memory,
+            );
+            match has_memory.await {
                 true => Ok(()),
                 false => {
                     Err(CommandError::Coded("OOM the command's keys exceed --max-memory".into()))
@@ -269,7 +290,7 @@ impl Execution {
                     if node.slots.is_change_pending(slot) {
                         return Err(CommandError::NotResident);
                     }
-                    check_memory(table)?;
+                    check_memory(table).await?;
                     let result = residency.fetch_small_keys_into(slot, table, keys).await;
                     result.or(Err(CommandError::NotResident))?;
                 }
@@ -283,7 +304,7 @@ impl Execution {
                     }
                 }
                 if is_thrashing {
-                    check_memory(table)?;
+                    check_memory(table).await?;
                 } else if wait_until_undoable(table, log).await? {
                     // Starting over is cheaper than locking the slot while a large key loads.
                     return Ok(Some(key));
@@ -294,7 +315,7 @@ impl Execution {
         };
         let result = fetch_keys.await;
         self.fetch_time += start.elapsed();
-        self.fetched_memory.add_bytes(owned.table.memory_bytes().saturating_sub(old_bytes));
+        self.fetched_memory.add_bytes(owned.table.memory_bytes().saturating_sub(counted_bytes));
         node.slots.finish_table_update(slot, &mut owned.table);
         let Some(large_key) = result? else { return Ok(()) };
         self.roll_back_for_restart().await;

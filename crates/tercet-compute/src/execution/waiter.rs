@@ -6,7 +6,6 @@ use std::collections::VecDeque;
 
 use tercet_commands::{CommandSpec, Outcome};
 use tercet_data::Residency;
-use tercet_log::Record;
 use tercet_resp::ReplyWriter;
 
 use super::Execution;
@@ -14,8 +13,8 @@ use crate::client_memory::UNCHARGED_BYTES;
 use crate::clients::BlockState;
 use crate::slots::{Access, LockedSlot, Waiter, WaiterState};
 
-/// The most that an effect adds to its key and element.
-const EFFECT_OVERHEAD_BYTES: usize = 32;
+/// A waiter is served without a reservation of memory, and its cost bounds its record and its reply.
+const MAX_WAITER_COST: usize = 32 << 20;
 
 /// Calls `visit_missing` for each key that is not resident, and that a blocked command may need once
 /// the given command has executed.
@@ -55,8 +54,8 @@ impl Execution {
         self.append_record(ready_keys);
     }
 
-    /// Whether the user still has the permissions, and the record cannot exceed its limit. Only the
-    /// waiter's own connection can log a denial or roll the command back.
+    /// Whether the user still has the permissions, and the command is small. Only the waiter's own
+    /// connection can log a denial, reserve memory or roll the command back.
     fn can_serve_waiter(&mut self, waiter: &Waiter, arguments: &[&[u8]]) -> bool {
         let (spec, now_ms) = (waiter.command.spec, self.now_ms);
         let metadata = self.worker.node.metadata.get_current();
@@ -64,11 +63,9 @@ impl Execution {
         if user.is_none_or(|user| user.check_command(spec, arguments).is_err()) {
             return false;
         }
-        // Each effect repeats its key, and each element costs at least 1.
-        let key_length = spec.get_keys(arguments).map(<[u8]>::len).max().unwrap_or(0);
-        let max_cost = Record::MAX_PAYLOAD_LENGTH / (key_length + EFFECT_OVERHEAD_BYTES);
         !spec.is_write()
-            || spec.estimate_cost(&self.get_locked_slot().table, now_ms, arguments) <= max_cost
+            || spec.estimate_cost(&self.get_locked_slot().table, now_ms, arguments)
+                <= MAX_WAITER_COST
     }
 
     /// Returns whether the wait is over.

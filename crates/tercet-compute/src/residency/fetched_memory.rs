@@ -1,6 +1,9 @@
 //! Eviction by a script or transaction, whose lock keeps the evictor from the keys that it fetches.
 
+use std::time::Duration;
+
 use tercet_data::SlotTable;
+use tokio::time::{Instant, sleep};
 
 use super::MemoryBudget;
 
@@ -11,6 +14,8 @@ const KEYS_PER_VISIT: usize = 1024;
 const MAX_VISITS_PER_STEP: usize = 32;
 /// So much can always be fetched, however low the limit is.
 const MIN_ALLOWED_BYTES: usize = 64 << 20;
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// What one execution has fetched under its slot's lock.
 #[derive(Default)]
@@ -54,8 +59,20 @@ impl FetchedMemory {
         Self::is_permitted(self.excess_bytes, memory)
     }
 
+    /// Returns false if eviction of other slots does not make room for a command's `byte_count`.
+    pub async fn wait_for_eviction(byte_count: usize, memory: &MemoryBudget) -> bool {
+        let deadline = Instant::now() + EVICTION_TIMEOUT;
+        while !Self::is_permitted(byte_count, memory) {
+            if memory.is_eviction_futile() || Instant::now() >= deadline {
+                return false;
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+        true
+    }
+
     /// Whether an execution may hold `byte_count` that cannot be evicted.
-    pub fn is_permitted(byte_count: usize, memory: &MemoryBudget) -> bool {
+    fn is_permitted(byte_count: usize, memory: &MemoryBudget) -> bool {
         byte_count < MIN_ALLOWED_BYTES || !memory.is_exhausted()
     }
 }

@@ -171,7 +171,7 @@ impl MemoryBudget {
     }
 
     /// The allocator's figures would not do: eviction frees blocks for reuse, but rarely a page.
-    fn sample_usage(&self, slots: &(dyn SlotStore + 'static)) -> u64 {
+    pub fn sample_usage(&self, slots: &(dyn SlotStore + 'static)) -> u64 {
         let table_bytes = slots.sum_table_bytes();
         self.table_bytes.store(table_bytes, Relaxed);
         let used_bytes = self.used_bytes();

@@ -31,7 +31,7 @@ pub(super) struct BlockedCommand {
 
 impl BlockedCommand {
     /// Registers `command` under the slot lock of the `execution` that found no data for it. A
-    /// command that blocks again keeps the deadline of its `previous` wait.
+    /// command that blocks again keeps the deadline and the position of its `previous` wait.
     pub fn register(
         state: &SessionState,
         execution: &mut Execution,
@@ -44,13 +44,18 @@ impl BlockedCommand {
             command = OwnedCommand::new(command.spec, command.slot, &arguments);
         }
         let add_to_now = |delay_ms| Instant::now().checked_add(Duration::from_millis(delay_ms));
-        let deadline = match previous {
+        let deadline = match &previous {
             Some(previous) => previous.deadline,
             None => request.timeout_ms.and_then(add_to_now),
         };
         let retry_time = (request.retry_delay_ms.and_then(add_to_now))
             .filter(|&time| deadline.is_none_or(|deadline| time < deadline));
-        let waiter = Waiter::new(request.keys, command, state.protocol, state.client.clone());
+        let sequence_number = previous.map(|previous| {
+            execution.get_observers().remove_waiter(&previous.waiter);
+            previous.waiter.sequence_number
+        });
+        let (protocol, client) = (state.protocol, state.client.clone());
+        let waiter = Waiter::new(sequence_number, request.keys, command, protocol, client);
         execution.get_observers().add_waiter(&waiter);
         state.client.block_state.store(BlockState::Blocked);
         Self { waiter, deadline, retry_time }

@@ -117,6 +117,7 @@ async fn run_command(
     loop {
         let mut execution = state.create_execution(now, state.may_read_committed(spec));
         execution.input = command.get_shared_input();
+        execution.is_retry = previous_block.is_some();
         let mut context = ServerContext {
             node: state.node,
             reply: ReplyWriter::new(reply, state.protocol),
@@ -194,6 +195,10 @@ async fn run_command(
         drop(execution);
         state.worker.recycle_buffer(std::mem::take(reply));
         state.finish_tracked_reads();
+        // The wait may never end, and a retry reserves its memory again.
+        state.working_memory = None;
+        let request_bytes = command.get_size_bytes() + state.get_retained_bytes();
+        state.memory_account.set_operation_bytes(request_bytes);
         match blocked.wait(state, dependency, reply).await? {
             Wakeup::Replied(dependency) => {
                 state.record_call(

@@ -36,14 +36,17 @@ pub(crate) struct Waiter {
 }
 
 impl Waiter {
+    /// Without a `sequence_number`, it follows all earlier waiters.
     pub fn new(
+        sequence_number: Option<u64>,
         keys: Vec<Vec<u8>>,
         command: OwnedCommand,
         protocol: Protocol,
         client: Arc<Client>,
     ) -> Arc<Self> {
         static NEXT_SEQUENCE_NUMBER: AtomicU64 = AtomicU64::new(0);
-        let sequence_number = NEXT_SEQUENCE_NUMBER.fetch_add(1, Relaxed);
+        let sequence_number =
+            sequence_number.unwrap_or_else(|| NEXT_SEQUENCE_NUMBER.fetch_add(1, Relaxed));
         let state = Mutex::new(WaiterState::Waiting);
         Arc::new(Self { sequence_number, keys, command, protocol, client, state })
     }

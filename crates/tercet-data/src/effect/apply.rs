@@ -140,11 +140,12 @@ fn apply_list_delta(entry: &mut Entry, opcode: Opcode, mut body: &[u8]) -> Optio
             list::insert(entry, index, body);
         }
         Opcode::RemoveIndexes => {
-            let mut end = length;
+            let (mut end, mut indexes) = (length as u64, Vec::new());
             while !body.is_empty() {
-                end = varint::read_usize(&mut body).filter(|&index| index < end)?;
-                list::remove_range(entry, end..end + 1);
+                end = varint::read(&mut body).filter(|&index| index < end)?;
+                indexes.push(end);
             }
+            list::remove_indexes(entry, &indexes);
         }
         Opcode::RemoveElements => {
             let max_count = varint::read_usize(&mut body)?;

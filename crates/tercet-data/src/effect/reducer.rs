@@ -213,6 +213,8 @@ impl Reducer {
             encoder.put_entry_in_parts(value, |effects| {
                 emit_all(effects, emit).expect("the encoder writes valid effects");
             });
+            // `emit` makes another copy, and only member updates still need the value.
+            self.value.take_if(|value| !value.value_type().has_members());
         } else if !self.replacement.is_empty() {
             let mut effect = Effect::decode(&self.replacement)?;
             if let Some(deadline_ms) = deadline_update {

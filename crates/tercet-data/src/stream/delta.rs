@@ -175,7 +175,7 @@ impl Stream {
         // The metadata comes first so that every prefix of the deltas gives a valid stream.
         emit_delta(StreamDelta::SetMetadata(self.metadata));
         for &Chunk { base_milliseconds, appended_count, last_appended_id, ref bytes, .. } in
-            &self.chunks
+            self.iter_chunks()
         {
             emit_delta(StreamDelta::AppendChunk {
                 base_milliseconds,
@@ -184,23 +184,34 @@ impl Stream {
                 bytes,
             });
         }
-        self.encode_clients_as_deltas(emit);
+        // Each delta repeats the names, so a snapshot could be far larger than the log that it replaces.
+        self.encode_clients(MAX_DELTA_ID_COUNT, emit);
     }
 
-    /// The part of [`Self::encode_as_deltas`] that rebuilds the consumer groups and the producers.
-    pub fn encode_clients_as_deltas(&self, mut emit: impl FnMut(&[u8])) {
+    /// The deltas that rebuild the consumer groups and the producers, with one for each pending entry.
+    /// Digests depend on them.
+    pub fn encode_clients_as_deltas(&self, emit: impl FnMut(&[u8])) {
+        self.encode_clients(1, emit);
+    }
+
+    fn encode_clients(&self, max_id_count: usize, mut emit: impl FnMut(&[u8])) {
         let mut emit_delta = |delta: StreamDelta| emit(&delta.encode());
         for (group, state) in &self.groups {
             emit_delta(StreamDelta::SetGroup { group, position: state.position });
             for (consumer, state) in &state.consumers {
                 emit_delta(StreamDelta::SetConsumer { group, consumer, activity: state.activity });
             }
-            for (id, entry) in &state.pending_entries {
-                let ids = std::slice::from_ref(id).into();
+            let (mut entries, mut ids) = (state.pending_entries.iter().peekable(), Vec::new());
+            while let Some((&id, entry)) = entries.next() {
+                let equal_entries =
+                    std::iter::from_fn(|| entries.next_if(|(_, next)| *next == entry));
+                ids.clear();
+                ids.push(id);
+                ids.extend(equal_entries.take(max_id_count - 1).map(|(id, _)| id));
                 emit_delta(StreamDelta::Deliver {
                     group,
                     consumer: &entry.consumer_name,
-                    ids,
+                    ids: ids[..].into(),
                     delivery: entry.delivery,
                 });
             }
@@ -213,6 +224,24 @@ impl Stream {
             }
         }
         emit_delta(StreamDelta::SetMessageCounts(state.counts));
+    }
+
+    /// Returns how many bytes of names the effects of [`Self::encode_as_deltas`] have at most, for a
+    /// key of `key_bytes`.
+    pub fn count_repeated_bytes(&self, key_bytes: usize) -> usize {
+        let mut total_bytes = self.chunks.len() * key_bytes;
+        for (group, state) in &self.groups {
+            let name_bytes = key_bytes + group.len();
+            total_bytes += name_bytes;
+            for (consumer, state) in &state.consumers {
+                total_bytes += (1 + state.pending_ids.len()) * (name_bytes + consumer.len());
+            }
+        }
+        let producers =
+            self.get_deduplication().into_iter().flat_map(|state| state.get_producers());
+        producers.fold(total_bytes, |total_bytes, (name, producer)| {
+            total_bytes + producer.iter_messages().len() * (key_bytes + name.len())
+        })
     }
 
     fn append_entry(&mut self, id: StreamId, items: &[u8]) -> Option<()> {
@@ -256,11 +285,30 @@ impl Stream {
         self.length = self.length - old_length + chunk.length;
         self.heap_bytes -= old_capacity;
         if chunk.length == 0 {
-            self.chunks.remove(index);
+            chunk.bytes = Vec::new();
+            self.empty_chunk_count += 1;
+            self.remove_empty_chunks();
         } else {
             self.heap_bytes += chunk.bytes.capacity();
         }
         Some(())
+    }
+
+    /// A removal from the middle moves many chunks, so those are collected. Lookups skip them meanwhile.
+    fn remove_empty_chunks(&mut self) {
+        let is_empty = |chunk: &mut Chunk| chunk.length == 0;
+        while self
+            .chunks
+            .pop_front_if(is_empty)
+            .or_else(|| self.chunks.pop_back_if(is_empty))
+            .is_some()
+        {
+            self.empty_chunk_count -= 1;
+        }
+        if self.empty_chunk_count > self.chunks.len().isqrt() {
+            self.chunks.retain(|chunk| chunk.length > 0);
+            self.empty_chunk_count = 0;
+        }
     }
 
     fn update_group(

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::StreamId;
 
 /// Estimates that include the unused capacity of B-tree nodes.
-const PENDING_ENTRY_BYTES: usize = 120;
+const PENDING_ENTRY_BYTES: usize = 170;
 const CONSUMER_BYTES: usize = 320;
 const GROUP_BYTES: usize = 1024;
 
@@ -36,7 +36,7 @@ pub struct Delivery {
 }
 
 /// An entry that was delivered and is not yet acknowledged.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct PendingEntry {
     pub consumer_name: Arc<[u8]>,
     pub delivery: Delivery,
@@ -54,10 +54,17 @@ pub struct ConsumerGroup {
     pub position: GroupPosition,
     pub pending_entries: BTreeMap<StreamId, PendingEntry>,
     pub consumers: BTreeMap<Arc<[u8]>, Consumer>,
+    /// The time of the last delivery of each of `pending_entries`.
+    delivery_times: BTreeSet<(u64, StreamId)>,
     consumer_bytes: usize,
 }
 
 impl ConsumerGroup {
+    /// Returns the idle time and the ID of each pending entry, in the order of their last delivery.
+    pub fn iter_idle_times(&self, now_ms: u64) -> impl Iterator<Item = (u64, StreamId)> {
+        self.delivery_times.iter().map(move |&(time_ms, id)| (now_ms.saturating_sub(time_ms), id))
+    }
+
     pub(super) fn get_heap_bytes(&self) -> usize {
         GROUP_BYTES + self.consumer_bytes + self.pending_entries.len() * PENDING_ENTRY_BYTES
     }
@@ -72,7 +79,7 @@ impl ConsumerGroup {
 
     pub(super) fn delete_consumer(&mut self, name: &[u8]) -> Option<()> {
         for id in self.consumers.remove(name)?.pending_ids {
-            self.pending_entries.remove(&id);
+            self.delivery_times.remove(&(self.pending_entries.remove(&id)?.delivery.time_ms, id));
         }
         self.consumer_bytes -= CONSUMER_BYTES + name.len();
         Some(())
@@ -89,7 +96,9 @@ impl ConsumerGroup {
             let entry = PendingEntry { consumer_name: consumer_name.clone(), delivery };
             if let Some(old_entry) = self.pending_entries.insert(*id, entry) {
                 self.consumers.get_mut(&old_entry.consumer_name)?.pending_ids.remove(id);
+                self.delivery_times.remove(&(old_entry.delivery.time_ms, *id));
             }
+            self.delivery_times.insert((delivery.time_ms, *id));
         }
         self.consumers.get_mut(name)?.pending_ids.extend(ids);
         Some(())
@@ -98,6 +107,7 @@ impl ConsumerGroup {
     pub(super) fn acknowledge_entries(&mut self, ids: &[StreamId]) -> Option<()> {
         for id in ids {
             let entry = self.pending_entries.remove(id)?;
+            self.delivery_times.remove(&(entry.delivery.time_ms, *id));
             self.consumers.get_mut(&entry.consumer_name)?.pending_ids.remove(id);
         }
         Some(())

@@ -33,8 +33,9 @@ pub struct StreamMetadata {
 /// Entries in ID order, and consumer groups. A stream without entries still exists.
 #[derive(Clone, Debug, Default)]
 pub struct Stream {
-    /// No chunk is empty.
+    /// The first and the last are not empty.
     chunks: VecDeque<Chunk>,
+    empty_chunk_count: usize,
     length: usize,
     metadata: StreamMetadata,
     groups: BTreeMap<Box<[u8]>, ConsumerGroup>,
@@ -114,9 +115,25 @@ impl Stream {
         })
     }
 
+    /// Returns an upper bound of the number of entries after `id`, without visiting them.
+    pub fn estimate_count_after(&self, id: StreamId) -> usize {
+        let chunk_count =
+            self.chunks.len() - self.chunks.partition_point(|chunk| chunk.last_id <= id);
+        (chunk_count * MAX_CHUNK_ENTRY_COUNT).min(self.length)
+    }
+
     /// Returns the entry count and last ID of each chunk: the units of approximate trimming.
-    pub fn iter_chunk_bounds(&self) -> impl ExactSizeIterator<Item = (usize, StreamId)> {
-        self.chunks.iter().map(|chunk| (chunk.length, chunk.last_appended_id))
+    pub fn iter_chunk_bounds(&self) -> impl Iterator<Item = (usize, StreamId)> {
+        self.iter_chunks().map(|chunk| (chunk.length, chunk.last_appended_id))
+    }
+
+    fn iter_chunks(&self) -> impl Iterator<Item = &Chunk> {
+        self.chunks.iter().filter(|chunk| chunk.length > 0)
+    }
+
+    /// The length of [`Self::iter_chunk_bounds`].
+    pub fn get_chunk_count(&self) -> usize {
+        self.chunks.len() - self.empty_chunk_count
     }
 
     /// Returns how many entries were added up to `id`, if that is known without counting.

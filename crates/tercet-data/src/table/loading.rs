@@ -201,6 +201,10 @@ impl LoadedSegment {
         self.hash_range.clone()
     }
 
+    pub fn count_memory_bytes(&self) -> usize {
+        self.entries.iter().map(|(_, entry)| size_of::<(u64, Entry)>() + entry.memory_bytes()).sum()
+    }
+
     /// Keeps only names, types and deadlines, and the hashes that have field deadlines.
     pub fn keep_only_names(&mut self) {
         for (_, entry) in &mut self.entries {

@@ -114,6 +114,10 @@ impl<'a> KeyWriter<'a> {
         }
     }
 
+    pub fn has_logged(&self) -> bool {
+        self.context.effects.len() != self.old_effects_length
+    }
+
     pub fn set_deadline(&mut self, deadline_ms: Option<u64>) {
         self.push_undo(Undo::Deadline(self.entry().deadline_ms()));
         self.entry_mut().set_deadline(deadline_ms);
@@ -142,7 +146,7 @@ impl Drop for KeyWriter<'_> {
             }
             return;
         };
-        if self.context.effects.len() == self.old_effects_length {
+        if !self.has_logged() {
             return;
         }
         self.context.table.account_for_edit(self.lookup.key_hash, position, self.old_footprint);

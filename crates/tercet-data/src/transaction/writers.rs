@@ -163,7 +163,12 @@ impl HashWriter<'_> {
 
     /// Returns whether `field` exists.
     pub fn set_deadline(&mut self, field: &[u8], deadline_ms: Option<u64>) -> bool {
-        let Some(value) = self.view().get(field).map(SmallBytes::from_slice) else { return false };
+        let Some(value) = self.view().get(field) else { return false };
+        // Each effect has the value, and a command can name one field any number of times.
+        if self.writer.has_logged() && self.view().get_deadline(field) == deadline_ms {
+            return true;
+        }
+        let value = SmallBytes::from_slice(value);
         self.insert_with_expiry(
             field,
             &value,
@@ -351,12 +356,14 @@ impl ListWriter<'_> {
     /// Removes the `max_count` occurrences of `element` that are nearest to `from`, and returns
     /// how many there were.
     pub fn remove_matching(&mut self, element: &[u8], max_count: usize, from: End) -> usize {
-        // Replaying a search takes time in proportion to the list, so only a removal of many
-        // elements is logged as one.
-        const MAX_LOGGED_INDEX_COUNT: usize = 128;
-        let limit = max_count.min(MAX_LOGGED_INDEX_COUNT + 1);
+        // Replaying a search takes time in proportion to the list, so only a removal of a large part
+        // is logged as one.
+        const MAX_SEARCHED_PER_REMOVAL: usize = 256;
+        let max_index_count =
+            list::MAX_SINGLE_REMOVAL_COUNT.max(self.len() / MAX_SEARCHED_PER_REMOVAL);
+        let limit = max_count.min(max_index_count + 1);
         let mut indexes = list::find_matches(self.writer.entry(), element, limit, from);
-        if indexes.len() > MAX_LOGGED_INDEX_COUNT {
+        if indexes.len() > max_index_count {
             let count = list::remove_matches(self.writer.begin_change(), element, max_count, from);
             self.log_irreversible(Opcode::RemoveElements, &[count as u64, from as u64], element);
             return count;
@@ -364,9 +371,7 @@ impl ListWriter<'_> {
         // `begin_change` must not save a pre-image for a call that logs nothing.
         if !indexes.is_empty() {
             indexes.sort_unstable_by_key(|&index| std::cmp::Reverse(index));
-            for index in indexes.iter().map(|&index| index as usize) {
-                list::remove_range(self.writer.begin_change(), index..index + 1);
-            }
+            list::remove_indexes(self.writer.begin_change(), &indexes);
             self.log_irreversible(Opcode::RemoveIndexes, &indexes, &[]);
         }
         indexes.len()

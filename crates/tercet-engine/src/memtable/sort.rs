@@ -68,6 +68,8 @@ pub struct SortedEffects<'a> {
     entries: Vec<SortEntry<'a>>,
     /// Whether these effects supersede all older effects of the selection.
     pub is_complete: bool,
+    /// Leaves the live effects of a string unreduced if that would add padding.
+    pub defers_padding: bool,
 }
 
 impl MemtableSnapshot {
@@ -123,14 +125,15 @@ impl MemtableSnapshot {
             }
         }
         entries.sort_unstable_by_key(|entry| (entry.index_key, entry.sequence));
-        Ok(SortedEffects { entries, is_complete: min_sequence.is_some() })
+        Ok(SortedEffects { entries, is_complete: min_sequence.is_some(), defers_padding: false })
     }
 }
 
 impl<'a> SortedEffects<'a> {
     /// Sorts all effects of `records`, which are encoded and in log order.
     pub fn from_records(records: &[&'a [u8]]) -> Result<Self, EffectError> {
-        let mut sorted = Self { entries: Vec::with_capacity(records.len()), is_complete: false };
+        let entries = Vec::with_capacity(records.len());
+        let mut sorted = Self { entries, is_complete: false, defers_padding: false };
         let prefetch_record = |record: &&[u8]| {
             tercet_prefetch::prefetch_bytes(
                 record.as_ptr(),
@@ -222,7 +225,15 @@ impl<'a> SortedEffects<'a> {
                 rest.iter().take_while(|entry| entry.index_key.key_hash == key_hash).count();
             let group = rest.split_off_mut(..length).expect("length is within the slice");
             prefetched_count = prefetched_count.saturating_sub(length);
-            let min_sequence = find_min_live_sequence(group).unwrap_or_else(|| {
+            let min_sequence = find_min_live_sequence(group);
+            if let Some(min_sequence) = min_sequence.filter(|_| self.defers_padding) {
+                let live_entries = group.iter().filter(|entry| entry.sequence >= min_sequence);
+                if has_padding(live_entries.clone()) {
+                    live_entries.for_each(|entry| emit(entry.decode()));
+                    continue;
+                }
+            }
+            let min_sequence = min_sequence.unwrap_or_else(|| {
                 group.sort_unstable_by_key(|entry| (entry.decode().sort_key(), entry.sequence));
                 0
             });
@@ -265,6 +276,13 @@ fn reduce_group(
         }
     }
     reducer.finish(emit)
+}
+
+/// Whether `entries` extend a string beyond their own size.
+#[inline]
+fn has_padding<'a, 'b: 'a>(mut entries: impl Iterator<Item = &'a SortEntry<'b>> + Clone) -> bool {
+    let byte_count: u64 = entries.clone().map(|entry| entry.encoded.len() as u64).sum();
+    entries.any(|entry| entry.decode().get_padded_length() > byte_count)
 }
 
 /// Whether `entries` create a large list or stream and only add to it. Folding them would cost each

@@ -93,6 +93,16 @@ impl MergeOutput for ItemOutput<'_> {
     }
 
     #[inline]
+    fn get_max_padded_length(&self) -> u64 {
+        self.max_key_bytes.unwrap_or(u64::MAX)
+    }
+
+    fn skip_key(&mut self, key: &[u8], estimated_bytes: u64) {
+        self.key_offset = None;
+        self.emit_large_key(key, estimated_bytes);
+    }
+
+    #[inline]
     fn add_effect(&mut self, effect: Effect<'_>) {
         self.effects.extend_from_slice(effect.encoded);
     }

@@ -206,8 +206,11 @@ impl<F: FileSystem> Scanner<F> {
 
         let omitted_keys =
             max_key_bytes.map(|bytes| sorted.remove_large_keys(bytes)).unwrap_or_default();
-        let mut effects = Vec::new();
+        // All keys are held at once here, so the merge adds their padding, for one key at a time.
+        sorted.defers_padding = true;
+        let (mut effects, mut has_padding) = (Vec::new(), false);
         let mut add_effect = |effect: Effect<'_>| {
+            has_padding |= effect.get_padded_length() > 0;
             let is_omitted =
                 omitted_keys.binary_search_by_key(&effect.key_hash, |key| key.0).is_ok();
             if is_omitted && effect.class() == EffectClass::Replacement {
@@ -220,7 +223,7 @@ impl<F: FileSystem> Scanner<F> {
         progress?;
 
         let mut cursors = vec![Cursor::from_effects(effects, is_complete)?];
-        cursors[0].omitted_keys = omitted_keys;
+        (cursors[0].omitted_keys, cursors[0].is_reduced) = (omitted_keys, !has_padding);
         for section in snapshot.sections.iter().rev().filter(|_| !is_complete) {
             let cursor = self.pool.open(section.clone(), selection)?;
             let is_replaced = matches!(selection, Selection::Key { .. })

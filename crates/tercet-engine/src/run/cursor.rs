@@ -96,6 +96,7 @@ impl CursorPool {
             buffers,
             head: None,
             omitted_keys: Vec::new(),
+            is_reduced: true,
         };
         cursor.seek_start(selection)?;
         Ok(cursor)
@@ -142,6 +143,8 @@ pub struct Cursor<F: FileSystem> {
     head: Option<Head>,
     /// For effects in memory: the hash and size of each key that only a placeholder stands for.
     pub omitted_keys: Vec<(u64, u64)>,
+    /// False if a string's replacement can be followed by deltas.
+    pub is_reduced: bool,
 }
 
 impl<F: FileSystem> Cursor<F> {
@@ -157,6 +160,7 @@ impl<F: FileSystem> Cursor<F> {
             buffers,
             head: None,
             omitted_keys: Vec::new(),
+            is_reduced: true,
         };
         cursor.decode_head(0)?;
         Ok(cursor)

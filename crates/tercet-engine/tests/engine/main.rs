@@ -4,6 +4,7 @@ mod faults;
 mod following;
 mod histories;
 mod model;
+mod padding;
 mod randomized;
 mod reads;
 mod record_files;

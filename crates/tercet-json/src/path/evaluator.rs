@@ -2,7 +2,6 @@
 
 use std::cmp::Ordering;
 
-use super::patterns::Patterns;
 use super::{Comparator, Expression, Operand, Query, Segment, Selector, Slice};
 use crate::{
     Budget, Collection, JsonError, Location, LocationBuffer, MAX_DEPTH, MAX_PACKED_BYTES, Result,
@@ -30,7 +29,6 @@ pub(super) struct Evaluator<'b, 'v> {
     depth: usize,
     /// The queries of filters that are running. Their matches are only counted.
     filter_depth: usize,
-    patterns: Patterns,
 }
 
 impl Slice {
@@ -54,7 +52,8 @@ fn resolve_index(index: i64, items: Collection) -> Step<'static> {
 impl<'b, 'v> Evaluator<'b, 'v> {
     pub fn new(root: Value<'v>, budget: &'b mut Budget, needs_locations: bool) -> Self {
         let location = needs_locations.then(LocationBuffer::default);
-        Self { root, budget, location, depth: 0, filter_depth: 0, patterns: Patterns::default() }
+        budget.patterns.begin_evaluation();
+        Self { root, budget, location, depth: 0, filter_depth: 0 }
     }
 
     pub fn visit_matches(&mut self, segments: &[Segment], visit: &mut Visit<'_, 'v>) -> Result<()> {
@@ -261,7 +260,7 @@ impl<'b, 'v> Evaluator<'b, 'v> {
                 match (text, self.evaluate_operand(pattern, current)?) {
                     (Some(Value::String(text)), Some(Value::String(pattern))) => {
                         self.budget.charge_bytes(pattern.len() + 4 * text.len())?;
-                        self.patterns.test_text(pattern, *syntax, text)?
+                        self.budget.patterns.test_text(pattern, *syntax, text)?
                     }
                     _ => false,
                 }

@@ -1,8 +1,11 @@
 //! JSONPath as in RFC 9535, and the legacy syntax of Redis and Valkey.
 
+mod case_folding;
 mod evaluator;
 mod parser;
 mod patterns;
+
+pub(crate) use patterns::Patterns;
 
 use std::borrow::Cow;
 

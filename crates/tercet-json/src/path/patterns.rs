@@ -7,6 +7,8 @@ use regex_automata::Input;
 use regex_automata::hybrid::dfa::{Cache, DFA};
 use regex_automata::nfa::thompson;
 
+use super::case_folding::count_folded_characters;
+use crate::budget::MAX_STEP_COUNT;
 use crate::{JsonError, Result};
 
 const MAX_PATTERN_COUNT: usize = 16;
@@ -26,26 +28,60 @@ struct Pattern {
     source: Vec<u8>,
     syntax: PatternSyntax,
     /// `None` if `source` is invalid. Such a pattern matches nothing.
-    automaton: Option<(DFA, Cache)>,
+    automaton: Option<DFA>,
+    /// Whether the current evaluation has used it.
+    is_used: bool,
+    cache: Option<Cache>,
 }
 
-/// The patterns that one evaluation has compiled.
+/// The patterns that one command has compiled.
 #[derive(Default)]
-pub(super) struct Patterns(Vec<Pattern>);
+pub(crate) struct Patterns {
+    compiled: Vec<Pattern>,
+    /// Of all compilations. A small document's budget would not cover one.
+    step_count: usize,
+}
 
 impl Patterns {
-    pub fn test_text(&mut self, source: &[u8], syntax: PatternSyntax, text: &[u8]) -> Result<bool> {
-        let is_same = |pattern: &Pattern| pattern.source == source && pattern.syntax == syntax;
-        let index = self.0.iter().position(is_same).unwrap_or(self.0.len());
-        if index == MAX_PATTERN_COUNT {
-            return Err(JsonError::TooCostly("it uses more than 16 regular expressions"));
-        } else if index == self.0.len() {
-            let automaton = compile_pattern(source, syntax)?;
-            self.0.push(Pattern { source: source.to_vec(), syntax, automaton });
+    pub(crate) const EMPTY: Self = Self { compiled: Vec::new(), step_count: 0 };
+
+    /// Whether a search fills its cache must not depend on the command's other keys and paths.
+    pub(super) fn begin_evaluation(&mut self) {
+        for pattern in &mut self.compiled {
+            (pattern.is_used, pattern.cache) = (false, None);
         }
-        let Some((dfa, cache)) = &mut self.0[index].automaton else { return Ok(false) };
+    }
+
+    pub(super) fn test_text(
+        &mut self,
+        source: &[u8],
+        syntax: PatternSyntax,
+        text: &[u8],
+    ) -> Result<bool> {
+        let is_same = |pattern: &Pattern| pattern.source == source && pattern.syntax == syntax;
+        let index = match self.compiled.iter().position(is_same) {
+            Some(index) => index,
+            None => self.add_pattern(source, syntax)?,
+        };
+        let Pattern { automaton, is_used, cache, .. } = &mut self.compiled[index];
+        *is_used = true;
+        let Some(dfa) = automaton else { return Ok(false) };
+        let cache = cache.get_or_insert_with(|| dfa.create_cache());
         let result = dfa.try_search_fwd(cache, &Input::new(text).earliest(true));
         result.map(|found| found.is_some()).map_err(|_| TOO_COMPLEX)
+    }
+
+    /// Returns its index.
+    fn add_pattern(&mut self, source: &[u8], syntax: PatternSyntax) -> Result<usize> {
+        if self.compiled.len() == MAX_PATTERN_COUNT {
+            let index = self.compiled.iter().position(|pattern| !pattern.is_used);
+            let error = JsonError::TooCostly("it uses more than 16 regular expressions");
+            self.compiled.remove(index.ok_or(error)?);
+        }
+        let automaton = compile_pattern(source, syntax, &mut self.step_count)?;
+        let source = source.to_vec();
+        self.compiled.push(Pattern { source, syntax, automaton, is_used: true, cache: None });
+        Ok(self.compiled.len() - 1)
     }
 }
 
@@ -62,7 +98,11 @@ fn escape_anchors(source: &str) -> String {
     output
 }
 
-fn compile_pattern(source: &[u8], syntax: PatternSyntax) -> Result<Option<(DFA, Cache)>> {
+fn compile_pattern(
+    source: &[u8],
+    syntax: PatternSyntax,
+    step_count: &mut usize,
+) -> Result<Option<DFA>> {
     if source.len() > MAX_PATTERN_BYTES {
         return Err(TOO_COMPLEX);
     }
@@ -75,14 +115,18 @@ fn compile_pattern(source: &[u8], syntax: PatternSyntax) -> Result<Option<(DFA, 
             if is_anchored { format!(r"\A{group}\z") } else { group }
         }
     };
+    // Case folding precedes the automaton, so its size limit does not stop that.
+    *step_count += count_folded_characters(&source);
+    if *step_count > MAX_STEP_COUNT {
+        return Err(TOO_COMPLEX);
+    }
     let limits = thompson::Config::new().nfa_size_limit(Some(MAX_AUTOMATON_BYTES));
     let nfa = match thompson::Compiler::new().configure(limits).build(&source) {
         Ok(nfa) => nfa,
         Err(error) if error.size_limit().is_some() => return Err(TOO_COMPLEX),
         Err(_) => return Ok(None),
     };
+    *step_count += nfa.memory_usage();
     let config = DFA::config().minimum_cache_clear_count(Some(0)).unicode_word_boundary(true);
-    let dfa = DFA::builder().configure(config).build_from_nfa(nfa).map_err(|_| TOO_COMPLEX)?;
-    let cache = dfa.create_cache();
-    Ok(Some((dfa, cache)))
+    DFA::builder().configure(config).build_from_nfa(nfa).map(Some).map_err(|_| TOO_COMPLEX)
 }

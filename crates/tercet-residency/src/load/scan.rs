@@ -116,13 +116,19 @@ impl<H: Host> Run<'_, H> {
     ) -> io::Result<bool> {
         let mut builder = SegmentBuilder::new(scan.hasher, hash_range.first..=hash_range.last);
         let (mut held_segments, mut size_bytes) = (Vec::new(), 0);
+        let memory =
+            scan.destination.follower.as_ref().map(|follower| follower.create_reservation());
+        let mut hold_segment = |segment: Option<LoadedSegment>| {
+            size_bytes += segment.as_ref().map_or(0, LoadedSegment::count_memory_bytes) as u64;
+            memory.as_ref().map(|memory| memory.resize(size_bytes));
+            held_segments.extend(segment);
+        };
         let lsn = loop {
             if scan.destination.is_cancelled() {
                 return Err(io::Error::other("the load was cancelled"));
             }
             match stream.next_item(self.load.priority).await? {
                 Some(ReadItem::Effects { effects, .. }) => {
-                    size_bytes += effects.len() as u64;
                     builder.push_effects(&effects).map_err(io::Error::other)?;
                 }
                 Some(ReadItem::LargeKey { key, estimated_bytes, .. }) => {
@@ -136,11 +142,11 @@ impl<H: Host> Run<'_, H> {
                 item => return Err(make_item_error(item)),
             }
             while let Some(segment) = builder.pop_segment() {
-                held_segments.extend(self.install_segment(scan, segment).await?);
+                hold_segment(self.install_segment(scan, segment).await?);
             }
         };
         for segment in builder.finish() {
-            held_segments.extend(self.install_segment(scan, segment).await?);
+            hold_segment(self.install_segment(scan, segment).await?);
         }
         if let Some(follower) = &scan.destination.follower {
             let contents = Contents::Segments(held_segments);

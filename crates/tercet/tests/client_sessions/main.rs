@@ -1,5 +1,6 @@
 //! The compute node's front end, as clients of a real cluster see it.
 
+mod blocked_consumers;
 mod blocking;
 mod bus_proxy;
 mod client_memory;

@@ -244,6 +244,29 @@ fn handoff_loads_only_the_large_keys_that_fit() {
 }
 
 #[test]
+fn handoff_of_padded_strings_stays_within_the_limit() {
+    // A target loads all keys only if its source holds all of them, and is in use.
+    let mut cluster = start_single_node();
+    let mut client = Client::connect_to_first(&cluster);
+    // One slot in each half.
+    let keys = ["{a}0", "{b}0"];
+    for (key, index) in keys.into_iter().flat_map(|key| (0..400).map(move |index| (key, index))) {
+        client.assert_replies(&format!("SETRANGE {key}{index} 899999 x"), "900000");
+    }
+    // The new node copies the flags of the first, which keeps running without this one.
+    let source = cluster.find_nodes(Role::Compute)[0];
+    cluster.node_mut(source).set_flag("--max-memory", "40MB");
+    let target = cluster.add_node(Role::Compute, "b");
+    let mut client = cluster.connect();
+    wait_until("the handoff", DEFAULT_TIMEOUT, || {
+        (0..20).for_each(|index| _ = client.call_until_success(["EXISTS", &index.to_string()]));
+        keys.iter().any(|key| cluster.find_owner(key) == target)
+    });
+    let peak_bytes = read_process_peak_bytes(cluster.node(target).pid as u64);
+    assert!(peak_bytes < 250 * MEGABYTE, "the peak resident size is {peak_bytes} bytes");
+}
+
+#[test]
 fn successor_does_not_reload_a_key_that_exceeds_its_budget() {
     let cluster = Cluster::builder().compute_nodes(2).env("TERCET_MAX_MEMORY", "40MB").start();
     let mut client = Client::connect_to_owner(&cluster, "h");

@@ -149,3 +149,40 @@ fn json_command_reserves_its_matches_text_and_changes() {
     client.assert_replies("JSON.SET large $.text 1\nJSON.GET large .text", "+OK | '1'");
     assert_peak_fits(&cluster);
 }
+
+#[test]
+fn record_that_repeats_a_long_key_too_often_is_refused() {
+    let (cluster, mut client) = start_small_node();
+    let (key, members) =
+        (format!("{{t}}{:4000}", 1), (0..100_000).map(|number| number.to_string()));
+    let members = Vec::from_iter(members);
+    let members = || members.iter().map(String::as_str);
+    client.0.call(Vec::from_iter(["SADD", "{t}set"].into_iter().chain(members())));
+    client.0.call(["JSON.SET", &key, "$", &format!("[{}1]", "1,".repeat(100_000))]);
+    for request in [
+        Vec::from_iter(["SADD", &key[..4000]].into_iter().chain(members())),
+        vec!["COPY", "{t}set", &key[..4000]],
+        vec!["SUNIONSTORE", &key[..4000], "{t}set"],
+        vec!["JSON.NUMINCRBY", &key, "$[*]", "1"],
+    ] {
+        client.0.send(&request).unwrap();
+        client.assert_received("-OOM the command needs up to...");
+    }
+    assert_eq!(client.0.call(["EXISTS", &key[..4000]]).as_integer(), Some(0));
+    assert_eq!(client.0.call(["JSON.GET", &key, "$[0]"]).as_str(), Some("[1]"));
+    assert_peak_fits(&cluster);
+}
+
+#[test]
+fn command_on_many_evicted_keys_is_refused_only_if_they_do_not_fit() {
+    let (cluster, mut client) = start_small_node();
+    let keys = Vec::from_iter((0..3000).map(|index| format!("{{t}}{index}")));
+    for batch in keys.chunks(50) {
+        batch.iter().for_each(|key| client.send(&format!("SETRANGE {key} 199999 x")));
+        batch.iter().for_each(|_| client.assert_received("200000"));
+    }
+    client.wait_for_reply(&format!("EXISTS {}", keys.join(" ")), "OOM the command's keys exceed");
+    // The slot's other keys must make room for these.
+    client.wait_for_reply(&format!("EXISTS {}", keys[..450].join(" ")), "450");
+    assert_peak_fits(&cluster);
+}

@@ -15,6 +15,8 @@ use crate::working_memory::STORED_COPY_COUNT;
 const BYTE_COST: usize = 8;
 /// For one step of a [`Budget`], which permits that many bytes of output.
 const STEP_COST: usize = 16;
+/// The most memory of a parsed path, for each byte of its text.
+const PARSED_PATH_RATIO: usize = 100;
 
 /// The keys and paths of a command, and what it visits of each match.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -88,14 +90,27 @@ impl JsonExtent {
         };
         key_cost.saturating_add(argument_cost)
     }
-}
 
-/// The memory that a costly command takes without asking for more. `largest_bytes` is the size of the
-/// largest of its documents.
-pub(crate) fn estimate_working_bytes(largest_bytes: usize, arguments: &[&[u8]]) -> usize {
-    let argument_bytes: usize = arguments.iter().map(|argument| argument.len()).sum();
-    // A write has no such text, but keeps what it replaces for a rollback.
-    largest_bytes * TEXT_RATIO + argument_bytes * (STORED_COPY_COUNT + 1)
+    /// The memory that a costly command takes without asking for more. `largest_bytes` is the size of
+    /// the largest of its documents.
+    pub(crate) fn estimate_working_bytes(self, largest_bytes: usize, arguments: &[&[u8]]) -> usize {
+        let argument_bytes: usize = arguments.iter().map(|argument| argument.len()).sum();
+        let path_bytes = match (self, arguments) {
+            (Self::Get, _) => parse_get_arguments(arguments).1.into_iter().map(<[u8]>::len).sum(),
+            (Self::MultiGet, [.., path]) => path.len(),
+            // It parses one path at a time.
+            (Self::MultiSet, _) => {
+                arguments[2..].iter().step_by(3).map(|path| path.len()).max().unwrap_or(0)
+            }
+            (Self::Debug, _) => get_path_argument(arguments, 3).len(),
+            (Self::StringEnd, [_, _, _]) => 0,
+            _ => get_path_argument(arguments, 2).len(),
+        };
+        // A write has no such text, but keeps what it replaces for a rollback.
+        largest_bytes * TEXT_RATIO
+            + argument_bytes * (STORED_COPY_COUNT + 1)
+            + path_bytes * PARSED_PATH_RATIO
+    }
 }
 
 struct Estimate<'a> {

@@ -12,7 +12,7 @@ use tercet_data::json::{Budget, DeltaList, Draft, JsonError, Value};
 use tercet_resp::ReplyWriter;
 
 use crate::error::{MAX_QUOTED_BYTES, truncate_text};
-use crate::working_memory::STORED_COPY_COUNT;
+use crate::working_memory::{EFFECT_COPY_COUNT, STORED_COPY_COUNT};
 use crate::{CommandError, CommandResult, Context, EventClasses};
 
 /// Few documents have more text than this many times their packed length.
@@ -65,9 +65,16 @@ impl Allowance {
         Budget::new(input_bytes).with_memory_limit(self.spare_bytes / 2 + TEXT_RATIO * input_bytes)
     }
 
-    fn create_deltas(self, root: Option<Value>) -> DeltaList {
+    fn create_deltas(self, key: &[u8], root: Option<Value>) -> DeltaList {
         let max_bytes = self.spare_bytes / 2 / STORED_COPY_COUNT + self.argument_bytes;
-        DeltaList::new(root).with_memory_limit(max_bytes)
+        let key_bytes = key.len() * EFFECT_COPY_COUNT / STORED_COPY_COUNT;
+        DeltaList::new(root).with_memory_limit(max_bytes, key_bytes)
+    }
+
+    /// The spare memory that remains while `deltas` are kept.
+    fn get_remaining_bytes(self, deltas: &DeltaList) -> usize {
+        let excess_bytes = deltas.count_bytes().saturating_sub(self.argument_bytes);
+        self.spare_bytes.saturating_sub(excess_bytes * 2 * STORED_COPY_COUNT)
     }
 }
 

@@ -106,13 +106,14 @@ pub(crate) fn execute_get(context: &mut Context, arguments: &[&[u8]]) -> Command
 
 pub(crate) fn execute_mget(context: &mut Context, arguments: &[&[u8]]) -> CommandResult {
     let (text, keys) = arguments[1..].split_last().expect("the arity is at least 3");
-    let (path, mut total_budget) = (Path::parse(text)?, Budget::MAX);
+    let (path, mut total_budget, mut budget) = (Path::parse(text)?, Budget::MAX, Budget::MAX);
     let allowance = Allowance::new(context.spare_bytes, &[text]);
     context.reply.write_array_header(keys.len());
     for key in keys {
         let result = context.transaction.read_json(key, |draft| -> CommandResult<_> {
             let Some(root) = draft.get_root() else { return Ok(None) };
-            let budget = &mut allowance.create_budget(root);
+            budget = allowance.create_budget(root).with_patterns_of(&mut budget);
+            let budget = &mut budget;
             let step_count = budget.get_remaining_steps();
             let selection = Selection::select(&path, root, path.is_legacy(), budget)?;
             let text = selection.map(|values| format_text(&values, Whitespace::default(), budget));

@@ -48,9 +48,14 @@ impl<'a> Assignment<'a> {
         }
     }
 
-    /// `None` if the condition does not hold, or no parent of the path exists.
-    fn derive_deltas(&self, root: Option<Value>) -> CommandResult<Option<DeltaList>> {
-        let mut deltas = self.allowance.create_deltas(root);
+    /// `None` if the condition does not hold, or no parent of the path exists. Replaces `budget`,
+    /// which is that of the command's previous assignment.
+    fn derive_deltas(
+        &self,
+        root: Option<Value>,
+        budget: &mut Budget,
+    ) -> CommandResult<Option<DeltaList>> {
+        let mut deltas = self.allowance.create_deltas(self.arguments[0], root);
         let Some(root) = root else {
             if self.mode == Mode::SetIfPresent {
                 return Ok(None);
@@ -60,7 +65,7 @@ impl<'a> Assignment<'a> {
             deltas.push(Location::ROOT, Operation::Replace(self.get_new_value().as_value()))?;
             return Ok(Some(deltas));
         };
-        let budget = &mut self.allowance.create_budget(root);
+        *budget = self.allowance.create_budget(root).with_patterns_of(budget);
         let matches = self.path.find_matches(root, budget)?;
         match (matches.is_empty(), self.mode) {
             (true, Mode::SetIfPresent) | (false, Mode::SetIfAbsent) => return Ok(None),
@@ -98,8 +103,10 @@ impl<'a> Assignment<'a> {
     }
 
     fn execute(&self, context: &mut Context, event: &'static str) -> CommandResult {
-        let key = self.arguments[0];
-        match read_document(context, key, |draft, _| self.derive_deltas(draft.get_root()))? {
+        let (key, mut budget) = (self.arguments[0], Budget::MAX);
+        match read_document(context, key, |draft, _| {
+            self.derive_deltas(draft.get_root(), &mut budget)
+        })? {
             Some(deltas) => {
                 apply_deltas(context, key, &deltas, event)?;
                 context.reply.write_ok();
@@ -180,13 +187,15 @@ pub(crate) fn execute_mset(context: &mut Context, arguments: &[&[u8]]) -> Comman
     for (index, [key, ..]) in triples.iter().enumerate() {
         indexes_by_key.entry(key).or_default().push(index);
     }
-    let (mut writes, spare_bytes) = (BTreeMap::new(), context.spare_bytes / triples.len());
+    let (mut writes, mut spare_bytes) = (BTreeMap::new(), context.spare_bytes);
+    let mut budget = Budget::MAX;
     for (key, indexes) in indexes_by_key {
         read_document(context, key, |draft, _| {
             for &index in &indexes {
                 let assignment = Assignment::parse(&triples[index], Mode::Set, spare_bytes)?;
-                let deltas = assignment.derive_deltas(draft.get_root())?;
+                let deltas = assignment.derive_deltas(draft.get_root(), &mut budget)?;
                 let deltas = deltas.ok_or_else(|| make_path_error(triples[index][1], ""))?;
+                spare_bytes = assignment.allowance.get_remaining_bytes(&deltas);
                 // The key's later paths refer to the result.
                 if indexes.last() != Some(&index) {
                     (deltas.iter().filter_map(Delta::decode))
@@ -231,7 +240,7 @@ pub(crate) fn execute_del(context: &mut Context, arguments: &[&[u8]]) -> Command
     let (key, path) = (arguments[1], Path::parse(get_path_argument(arguments, 2))?);
     let allowance = Allowance::new(context.spare_bytes, arguments);
     let (count, deltas) = read_document(context, key, |draft, _| {
-        let mut deltas = allowance.create_deltas(draft.get_root());
+        let mut deltas = allowance.create_deltas(key, draft.get_root());
         let Some(root) = draft.get_root() else { return Ok((0, deltas)) };
         let matches = path.find_matches(root, &mut allowance.create_budget(root))?;
         let matches = matches.sort_outermost();
@@ -252,7 +261,7 @@ pub(crate) fn execute_clear(context: &mut Context, arguments: &[&[u8]]) -> Comma
     let allowance = Allowance::new(context.spare_bytes, arguments);
     let deltas = read_document(context, arguments[1], |draft, reply| {
         let root = draft.get_root().ok_or(MISSING_KEY_MESSAGE)?;
-        let mut deltas = allowance.create_deltas(Some(root));
+        let mut deltas = allowance.create_deltas(arguments[1], Some(root));
         let matches = path.find_matches(root, &mut allowance.create_budget(root))?;
         for (location, old) in matches.sort_outermost() {
             let cleared = match old {

@@ -47,7 +47,7 @@ trait Update: Sized {
         let deltas = read_document(context, arguments[1], |draft, reply| {
             let root = draft.get_root().ok_or(MISSING_KEY_MESSAGE)?;
             let (mut budget, mut deltas) =
-                (allowance.create_budget(root), allowance.create_deltas(Some(root)));
+                (allowance.create_budget(root), allowance.create_deltas(arguments[1], Some(root)));
             let matches = path.find_matches(root, &mut budget)?;
             for (location, value) in matches.sort_for_writing() {
                 if let Some(operand) = Self::get_operand(value) {

@@ -88,7 +88,7 @@ pub(crate) fn execute_xinfo_stream(context: &mut Context, arguments: &[&[u8]]) -
         _ => return Err(CommandError::from_subcommand_syntax(arguments)),
     };
     let (reply, metadata, chunk_count) =
-        (&mut context.reply, stream.get_metadata(), stream.iter_chunk_bounds().len());
+        (&mut context.reply, stream.get_metadata(), stream.get_chunk_count());
     let counters = stream.get_deduplication().map(|state| describe_state(state, now_ms));
     let counters = counters.as_slice().as_flattened();
     reply.write_map_header(counters.len() + if full_count.is_some() { 9 } else { 10 });

@@ -2,8 +2,8 @@
 
 use std::ops::Bound;
 
-use tercet_data::AccessError;
 use tercet_data::stream::{ConsumerGroup, Delivery, Stream, StreamEntry, StreamId};
+use tercet_data::{AccessError, KeySize, SlotTable, ValueView};
 use tercet_resp::ReplyWriter;
 
 use super::group::GroupPath;
@@ -166,6 +166,11 @@ impl<'a> ReadRequest<'a> {
         }
     }
 
+    fn iter_idle_ids(&self, group: &ConsumerGroup, now_ms: u64) -> impl Iterator<Item = StreamId> {
+        let is_idle = |idle_ms| self.min_idle_ms.is_some_and(|min_idle_ms| idle_ms >= min_idle_ms);
+        group.iter_idle_times(now_ms).map_while(move |(idle_ms, id)| is_idle(idle_ms).then_some(id))
+    }
+
     /// The pending entries that `CLAIM` selects, in the order of their last delivery, and the IDs of
     /// the deleted ones among them.
     fn find_idle_entries<'s>(
@@ -174,17 +179,11 @@ impl<'a> ReadRequest<'a> {
         group: &ConsumerGroup,
         now_ms: u64,
     ) -> (Vec<(StreamEntry<'s>, Delivery)>, Vec<StreamId>) {
-        let Some(min_idle_ms) = self.min_idle_ms else { return Default::default() };
-        let deliveries = group.pending_entries.iter().map(|(id, entry)| (*id, entry.delivery));
-        let is_idle =
-            |(_, delivery): &(_, Delivery)| now_ms.saturating_sub(delivery.time_ms) >= min_idle_ms;
-        let (mut deliveries, mut deleted_ids) =
-            (Vec::from_iter(deliveries.filter(is_idle)), Vec::new());
-        deliveries.sort_by_key(|(_, delivery)| delivery.time_ms);
-        let entries = deliveries.into_iter().filter_map(|(id, delivery)| {
+        let mut deleted_ids = Vec::new();
+        let entries = self.iter_idle_ids(group, now_ms).filter_map(|id| {
             let entry = stream.get_entry(id);
             deleted_ids.extend(entry.is_none().then_some(id));
-            Some((entry?, delivery))
+            Some((entry?, group.pending_entries[&id].delivery))
         });
         (entries.take(self.count).collect(), deleted_ids)
     }
@@ -198,12 +197,9 @@ impl<'a> ReadRequest<'a> {
             (context.get_activity_time_ms(), min_idle_ms.max(MIN_CLAIM_INTERVAL_MS));
         for key in self.keys {
             let (_, group) = GroupPath { key, group }.require_group(context.transaction, "")?;
-            let idle_times = group
-                .pending_entries
-                .values()
-                .map(|entry| now_ms.saturating_sub(entry.delivery.time_ms));
-            let delays = idle_times.map(|idle_ms| min_idle_ms.saturating_sub(idle_ms));
-            delay_ms = delays.fold(delay_ms, u64::min);
+            if let Some((idle_ms, _)) = group.iter_idle_times(now_ms).next() {
+                delay_ms = delay_ms.min(min_idle_ms.saturating_sub(idle_ms));
+            }
         }
         Ok(Some(delay_ms))
     }
@@ -294,6 +290,46 @@ impl<'a> ReadRequest<'a> {
         });
         path.deliver_entries(context, consumer, &deliveries)
     }
+}
+
+/// Upper bounds of what a read takes from one stream.
+pub(crate) struct ReadSize<'t> {
+    pub size: KeySize<'t>,
+    pub new_count: usize,
+    /// The pending entries that it delivers again.
+    pub pending_count: usize,
+    /// The pending entries that `CLAIM` examines. It skips any number of deleted ones.
+    pub scanned_count: usize,
+}
+
+/// Measures each stream of XREAD or XREADGROUP.
+pub(crate) fn measure_reads<'t>(
+    table: &'t SlotTable,
+    now_ms: u64,
+    arguments: &'t [&'t [u8]],
+) -> impl Iterator<Item = ReadSize<'t>> {
+    let is_group_read = arguments[0].eq_ignore_ascii_case(b"xreadgroup");
+    let request = ReadRequest::parse(arguments, is_group_read, now_ms as i64).unwrap_or_default();
+    request.keys.iter().zip(request.ids).filter_map(move |(key, &id)| {
+        let size = table.measure_key(key, now_ms)?;
+        let ValueView::Stream(stream) = size.value else { return None };
+        let group = request.reader.and_then(|(group, _)| stream.get_groups().get(group));
+        let pending_count = group.map_or(0, |group| group.pending_entries.len());
+        let has_idle_entry =
+            group.is_some_and(|group| request.iter_idle_ids(group, now_ms).next().is_some());
+        let scanned_count = if has_idle_entry { pending_count } else { 0 };
+        let (new_count, pending_count) = match (id, group) {
+            (b">", Some(group)) => {
+                (stream.estimate_count_after(group.position.last_delivered_id), scanned_count)
+            }
+            (_, Some(_)) => (0, pending_count),
+            (b"$" | b"+", None) => (1, 0),
+            (_, None) => (parse_id(id).map_or(0, |id| stream.estimate_count_after(id)), 0),
+        };
+        let [new_count, pending_count] =
+            [new_count, pending_count].map(|count| count.min(request.count));
+        Some(ReadSize { size, new_count, pending_count, scanned_count })
+    })
 }
 
 pub(crate) fn execute_xread(

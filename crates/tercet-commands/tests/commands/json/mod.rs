@@ -171,3 +171,23 @@ fn cluster_version_5_stores_no_document() {
         assert_eq!(slot.execute_with(arguments, |_| {}).0, Outcome::Succeeded);
     }
 }
+
+#[test]
+fn regular_expressions_are_compiled_once_for_a_command_and_within_a_limit() {
+    let mut slot = TestSlot::new();
+    slot.assert_reply(r#"JSON.SET j $ ["A"]"#, "+OK");
+    let filter = |pattern: &str| format!(r#"$[?@=~"(?i){pattern}"]"#);
+    let class = r"\\p{Any}";
+    let reply = slot.get_reply(&format!("JSON.GET j {}", filter(&class.repeat(40))));
+    assert!(reply.as_error().is_some_and(|error| error.contains("too complex")), "{reply:?}");
+    // A hundred compilations would exceed the limit.
+    let reply = slot.get_reply(&format!("JSON.MGET{} {}", " j".repeat(100), filter(class)));
+    assert_eq!(reply.as_array(), Some(&vec![r#"["A"]"#.into(); 100][..]));
+    slot.assert_reply(
+        &format!("JSON.MSET{}", format!(r#" j {} "b""#, filter(class)).repeat(100)),
+        "+OK",
+    );
+    let paths =
+        String::from_iter((0..40).map(|index| format!(" {}", filter(&format!("[a-z]{index}")))));
+    assert_eq!(slot.get_reply(&format!("JSON.GET j{paths}")).as_error(), None);
+}

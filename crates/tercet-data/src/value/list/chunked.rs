@@ -177,6 +177,22 @@ impl ChunkedList {
         }
     }
 
+    /// `indexes` are in descending order, so each removal leaves the remaining ones valid.
+    pub fn remove_indexes(&mut self, indexes: impl Iterator<Item = usize>) {
+        for index in indexes {
+            let (chunk_index, offset) = self.locate(index);
+            self.splice_bytes(chunk_index, offset..offset + 1, None);
+        }
+        self.element_count = 0;
+        self.chunks.retain_mut(|chunk| {
+            let length = chunk.as_list().len();
+            chunk.start = self.element_count as isize;
+            self.element_count += length;
+            self.chunk_bytes -= if length == 0 { chunk.bytes.capacity() } else { 0 };
+            length > 0
+        });
+    }
+
     pub fn remove_matches(&mut self, element: &[u8], max_count: usize, from: End) -> usize {
         // Chunks are taken off the `from` end and then put back, so the cost is proportional to
         // the number of chunks searched.

@@ -14,6 +14,9 @@ use super::LargeValue;
 use crate::entry::{Entry, Payload};
 use tercet_buffer::Buffer;
 
+/// Each removal renumbers the chunks up to the nearer end, so more removals renumber all chunks once.
+pub(crate) const MAX_SINGLE_REMOVAL_COUNT: usize = 128;
+
 /// One end of a list. `Front` is Redis's left.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum End {
@@ -57,6 +60,17 @@ pub(crate) fn remove_range(entry: &mut Entry, range: Range<usize>) {
     match entry.as_large_mut() {
         Some(LargeValue::List(list)) => list.remove_range(range),
         _ => packed::splice(entry, range, None),
+    }
+}
+
+/// `indexes` are in descending order.
+pub(crate) fn remove_indexes(entry: &mut Entry, indexes: &[u64]) {
+    let indexes = indexes.iter().map(|&index| index as usize);
+    match entry.as_large_mut() {
+        Some(LargeValue::List(list)) if indexes.len() > MAX_SINGLE_REMOVAL_COUNT => {
+            list.remove_indexes(indexes)
+        }
+        _ => indexes.for_each(|index| remove_range(entry, index..index + 1)),
     }
 }
 
