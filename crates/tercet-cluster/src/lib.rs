@@ -10,6 +10,7 @@ mod change_times;
 mod command;
 mod delta;
 mod groups;
+mod import_lease;
 mod interim_successors;
 pub mod message;
 pub mod planner;
@@ -32,6 +33,7 @@ pub use certificate::*;
 pub use change_times::ChangeTimes;
 pub use command::*;
 pub use delta::TopologyDelta;
+pub use import_lease::ImportLease;
 pub use read_replicas::{
     MAX_REPLICA_READ_LATENCY, READ_REPLICAS_VERSION, ReadReplica, ReadReplicaListing,
 };

@@ -27,6 +27,7 @@ mod follower_ports;
 mod forwarding;
 #[cfg(test)]
 mod golden_tests;
+mod import_lease;
 mod key_counts;
 mod key_profile;
 mod key_rankings;
@@ -146,6 +147,7 @@ async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
     maintenance_thread.spawn(node.scripts.store_scripts());
     maintenance_thread.spawn(async move {
         tokio::task::spawn_local(node.scripts.exchange_missed_scripts());
+        tokio::task::spawn_local(import_lease::monitor_import_lease(node));
         tokio::task::spawn_local(key_rankings::collect_key_statistics(node));
         maintenance::spawn_tasks(
             node,

@@ -17,6 +17,7 @@ use crate::metadata_encoding::{decode_value, encode_value};
 use crate::settings::Settings;
 use crate::standby::{STANDBY_CLOCK_MS, Standby};
 
+pub(crate) const IMPORT_CLOCK_PARAMETER: &str = "import-clock-ms";
 pub(crate) const UPDATE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
@@ -48,7 +49,7 @@ pub fn convert_restored_value(key_name: &str, value: Option<&[u8]>) -> anyhow::R
         let mut overrides: BTreeMap<String, String> =
             value.map(decode_value).transpose()?.unwrap_or_default();
         // It belongs to a running import, and would stop expiry.
-        overrides.remove("import-clock-ms");
+        overrides.remove(IMPORT_CLOCK_PARAMETER);
         return Ok(encode_value(&overrides));
     }
     Ok(match value {

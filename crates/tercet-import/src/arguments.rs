@@ -45,6 +45,10 @@ pub struct ImportArgs {
     #[arg(long, value_name = "SIZE", default_value = "1GiB")]
     pub(crate) queue_size: ByteSize,
 
+    /// How long expiry stays stopped without a renewal. Tests shorten it
+    #[arg(long, hide = true, default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..=60))]
+    pub(crate) lease_seconds: u64,
+
     /// ACL user on the source
     #[arg(long, value_name = "NAME", requires = "source_password_file")]
     pub(crate) source_user: Option<String>,

@@ -10,7 +10,8 @@ use bytesize::ByteSize;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tercet_loader::{
-    ClusterClient, ReplacementWriter, StopSignals, release_import_clock, set_import_clock,
+    ClockLease, ClusterClient, ReplacementWriter, StopSignals, release_import_clock,
+    set_import_clock,
 };
 use tercet_migration::lsn_file::{ShardPositions, write_lsn_file};
 use tercet_migration::replication::Position;
@@ -62,9 +63,10 @@ pub async fn follow_source(
     let followers = shards.into_iter().map(|shard| Follower::new(shard, sink.clone())).collect();
     let migration = Migration { followers, sink, loaded_libraries: first_libraries.clone().into() };
     let is_clock_request_pending = Cell::new(false);
-    let import = async {
-        // They precede the keys, since Tercet could refuse one.
-        first_libraries.load_into(&migration.sink.client).await?;
+    let controller = storage.controller.clone();
+    let lease =
+        ClockLease::new(client.clone(), controller, clock_ms.try_into()?, args.lease_seconds);
+    let follow = async {
         // As on a replica, only the source may expire keys. Otherwise a key would be lost whenever
         // the command that extends its TTL arrives after the old deadline.
         is_clock_request_pending.set(true);
@@ -74,6 +76,12 @@ pub async fn follow_source(
             Err(error) = try_join_all(migration.followers.iter().cloned().map(Follower::follow_shard)) => Err(error),
             result = migration.serve_cut_over_requests(cut_over_requests) => Ok(result),
         }
+    };
+    let import = async {
+        // They precede the keys, since Tercet could refuse one.
+        first_libraries.load_into(&migration.sink.client).await?;
+        lease.acquire(&migration.sink.client).await?;
+        lease.hold_during(follow).await
     };
     // Only an actual change makes the cluster refuse an abandoned request to stop the clock.
     let complete_clock_request = async {
@@ -86,13 +94,14 @@ pub async fn follow_source(
     // While the clock is stopped, not even expiry writes to the logs.
     let result = match (result, &args.lsn_file) {
         (Ok((time, positions)), Some(path)) => {
-            write_lsn_file(path, storage, &positions).await.map(|()| time)
+            lease.hold_during(write_lsn_file(path, storage, &positions)).await.map(|()| time)
         }
         (result, _) => result.map(|(time, _)| time),
     };
     let release_result = release_import_clock(&client, clock_ms).await;
+    lease.release().await;
     if let Err(error) = &release_result {
-        tracing::error!("keys do not expire until this is done by hand: {error:#}");
+        tracing::error!("keys do not expire until the import's lease has ended: {error:#}");
     }
     let request_time = result?;
     release_result?;

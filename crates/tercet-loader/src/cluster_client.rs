@@ -18,7 +18,7 @@ use crate::slot_map::SlotMap;
 use crate::{Connection, Connector, Pipeline};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 /// The codes of Tercet, and then those that only Redis and Valkey use.
 #[rustfmt::skip]
 const TRANSIENT_ERRORS: [&str; 12] = [
@@ -150,6 +150,11 @@ impl ClusterClient {
 
     pub(crate) fn with_guard(&self, guard: Option<Guard>) -> Self {
         Self { guard, ..self.clone() }
+    }
+
+    pub(crate) async fn check_guard(&self) -> Result<()> {
+        let Some(guard) = self.guard else { return Ok(()) };
+        guard.check_value(&self.execute_pipelines(&[guard.encode_query("GET")]).await?[0][0])
     }
 
     fn find_owner(&self, slot: u16) -> Result<String> {
@@ -379,10 +384,7 @@ impl ClusterClient {
             CallKind::MetadataQuery => _ = connection.call(&["CLIENT", "FENCE"]).await?,
             CallKind::MetadataChange(condition) => {
                 check_reply(b"CLIENT FENCE", connection.call(&["CLIENT", "FENCE"]).await?)?;
-                if let Some(guard) = self.guard {
-                    let replies = self.execute_pipelines(&[guard.encode_query("GET")]).await?;
-                    guard.check_value(&replies[0][0])?;
-                }
+                self.check_guard().await?;
                 if let Some((query, is_met)) = condition
                     && !is_met(&check_reply(query[0].as_bytes(), connection.call(query).await?)?)
                 {

@@ -5,6 +5,7 @@
 
 mod batch;
 mod clock;
+mod clock_lease;
 mod cluster_client;
 mod connection;
 mod document_commands;
@@ -23,6 +24,7 @@ mod writer;
 
 pub use batch::Write;
 pub use clock::{release_import_clock, set_import_clock};
+pub use clock_lease::ClockLease;
 pub use cluster_client::{
     CONTROLLER_TIMEOUT, ClusterClient, Retry, check_transient_errors, connect_to_cluster,
     format_address, parse_time_ms,

@@ -90,6 +90,8 @@ impl Planner {
                 names.join(", ")
             ));
         }
+        let import_lease = crate::ImportLease::find(topology);
+        status.activities.extend(import_lease.and_then(|(_, lease)| lease.describe_activity()));
         status
     }
 }

@@ -57,6 +57,36 @@ fn next_import_releases_the_clock_of_a_killed_importer() {
 }
 
 #[test]
+fn silent_importer_loses_its_lease_and_fails() {
+    const ACTIVITY: &str = "An import has stopped expiry";
+    let (mut cluster, mut client, server, _) = start_both_sides(&[]);
+    let importer =
+        Migration::start_import(&mut cluster, &[&server.address(), "--lease-seconds", "5"]);
+    assert!(importer.cluster.run_command(&["status"]).contains(ACTIVITY));
+    importer.send_signal(Signal::STOP);
+    call_all(&mut client, &["SET lock 1 PX 1"]);
+    wait_for_reply(&mut client, "GET lock", Value::Null);
+    assert!(!importer.cluster.run_command(&["status"]).contains(ACTIVITY));
+    importer.send_signal(Signal::USR1);
+    importer.send_signal(Signal::CONT);
+    importer.assert_exit(1, "did not renew its lease for 5 s");
+}
+
+#[test]
+fn importer_renews_its_lease_and_fails_if_a_client_releases_the_clock() {
+    let (mut cluster, mut client, server, _) = start_both_sides(&[]);
+    let mut importer =
+        Migration::start_import(&mut cluster, &[&server.address(), "--lease-seconds", "5"]);
+    call_all(&mut client, &["SET lock 1 PX 1"]);
+    // It prints a line each second.
+    (0..9).for_each(|_| importer.wait_until_following());
+    assert_eq!(call_all(&mut client, &["GET lock"]), ["1".into()]);
+    call_all(&mut client, &["CONFIG SET import-clock-ms 0"]);
+    importer.send_signal(Signal::USR1);
+    importer.assert_exit(1, "a client has changed import-clock-ms");
+}
+
+#[test]
 fn overwrite_ignores_the_markers_of_a_stopped_export() {
     let (mut cluster, mut client, server, mut target) = start_both_sides(&[]);
     call_all(&mut client, &["SET gold 100", "SET purchase 1"]);
