@@ -96,6 +96,7 @@ pub async fn import_files(args: &ImportArgs, client: ClusterClient) -> Result<()
         let import_file =
             move |input: &mut FileInput| import_snapshot(input, None, &reader_sink).map(drop);
         read_files(&args.rdb, thread_count, import_file).await?;
+        sink.slots.iter().try_for_each(|slots| sink.slot_coverage.check_slots(slots))?;
         sink.queue.wait_until_empty().await;
         let libraries = sink.libraries.lock().clone();
         if libraries == checked_libraries {

@@ -11,6 +11,7 @@ mod files;
 mod follow;
 mod preflight;
 mod session;
+mod slot_coverage;
 mod source;
 mod uncertain_keys;
 

@@ -14,6 +14,7 @@ use tercet_migration::{Libraries, print_line};
 use tercet_resp::SLOT_COUNT;
 
 use crate::ImportArgs;
+use crate::slot_coverage::SlotCoverage;
 use crate::uncertain_keys::UncertainKeys;
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -34,6 +35,7 @@ pub struct Sink {
     pub uncertain_keys: UncertainKeys,
     /// The value of `--slots`.
     pub slots: Option<BTreeSet<u16>>,
+    pub slot_coverage: SlotCoverage,
     pub libraries: Mutex<Libraries>,
     /// Keys whose deadline is at most this are counted instead of written.
     pub expiry_time_ms: u64,
@@ -91,6 +93,7 @@ impl Session {
             client: loader.get_guarded_client(),
             uncertain_keys: UncertainKeys::new(loader.get_unconfirmed_keys()),
             slots,
+            slot_coverage: SlotCoverage::new(),
             libraries: Mutex::default(),
             expiry_time_ms,
             key_count: AtomicU64::new(0),

@@ -31,8 +31,8 @@ pub use cluster_client::{
 };
 pub use connection::{ClientArgs, Connection, Connector, Stream};
 pub use loader::{Loader, LoaderConfig};
-pub use parts::{PartArgs, parse_slots};
-pub use pipeline::{Pipeline, is_large_value};
+pub use parts::{PartArgs, PartsState, parse_slots};
+pub use pipeline::{Pipeline, needs_several_commands};
 pub use queue::{BATCH_BYTES, WriteQueue};
 pub use replacement::ReplacementWriter;
 pub use stop_signals::StopSignals;

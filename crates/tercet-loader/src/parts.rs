@@ -2,6 +2,7 @@
 //!
 //! A part that succeeds leaves a description of its input in the guards of its slots. The guards
 //! are flushed and superseded with the data, so they show later whether the parts add up.
+//! `--finish` marks all of them before it deletes any, so it can be repeated after an interruption.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -15,6 +16,7 @@ use crate::writer::execute_all;
 use crate::{ClusterClient, Pipeline, quote_bytes};
 
 const COMPLETION_PREFIX: &[u8] = b"complete: ";
+const FINISH_PREFIX: &[u8] = b"finished: ";
 const MAX_LISTED_RANGE_COUNT: usize = 100;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -50,13 +52,24 @@ pub(crate) fn format_completion(input: &str) -> Vec<u8> {
     [COMPLETION_PREFIX, input.as_bytes()].concat()
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PartsState {
+    Complete,
+    /// An earlier `--finish` was interrupted when only its clean-up remained.
+    Finished,
+}
+
+fn format_finish(input: &str) -> Vec<u8> {
+    [FINISH_PREFIX, input.as_bytes()].concat()
+}
+
 fn iter_guards() -> impl Iterator<Item = Guard> {
     (0..SLOT_COUNT).map(|slot| Guard { slot, run_id: 0 })
 }
 
 impl ClusterClient {
     /// Fails unless a part has written each slot from `input`. `operation` names the command in errors.
-    pub async fn check_parts(&self, operation: &str, input: &str) -> Result<()> {
+    pub async fn check_parts(&self, operation: &str, input: &str) -> Result<PartsState> {
         let queries = iter_guards().map(|guard| guard.encode_query("GET"));
         let values = execute_all(self, queries.collect()).await?;
         // Calling this case incomplete would invite a second run over live data.
@@ -66,9 +79,17 @@ impl ClusterClient {
              complete and must not be repeated. Otherwise no part has completed within a week, or \
              the cluster was flushed"
         );
+        let finish = format_finish(input);
+        if values.iter().filter_map(Value::as_bytes).all(|value| value == finish) {
+            return Ok(PartsState::Finished);
+        }
         let describe_problem = |(slot, value): (Slot, &Value)| {
-            let problem = match value.as_bytes().map(|value| value.strip_prefix(COMPLETION_PREFIX))
-            {
+            let find_input = |value| {
+                [COMPLETION_PREFIX, FINISH_PREFIX]
+                    .into_iter()
+                    .find_map(|prefix| <[u8]>::strip_prefix(value, prefix))
+            };
+            let problem = match value.as_bytes().map(find_input) {
                 Some(Some(actual)) if actual == input.as_bytes() => return None,
                 Some(Some(actual)) => format!("written from {}", quote_bytes(actual)),
                 Some(None) => "their run is in progress, or was killed".to_owned(),
@@ -85,12 +106,18 @@ impl ClusterClient {
             problems.len(),
             String::from_iter(lines.take(MAX_LISTED_RANGE_COUNT))
         );
-        Ok(())
+        Ok(PartsState::Complete)
     }
 
     /// Deletes what the parts have left for [`Self::check_parts`].
     pub async fn release_parts(&self, input: &str) -> Result<()> {
-        let value = format_completion(input);
+        let (completion, value) = (format_completion(input), format_finish(input));
+        let encode_mark = |guard: Guard| {
+            let arguments =
+                [b"SET", &guard.format_key()[..], &value, b"IFEQ", &completion, b"KEEPTTL"];
+            Pipeline::from_command(guard.slot, &arguments)
+        };
+        execute_all(self, iter_guards().map(encode_mark).collect()).await?;
         let encode = |guard: Guard| {
             Pipeline::from_command(guard.slot, &[b"DELIFEQ", &guard.format_key(), &value])
         };

@@ -42,6 +42,10 @@ fn count_part_elements(lengths: impl Iterator<Item = usize>, max_part_bytes: usi
     lengths.take_while(has_space).count()
 }
 
+fn add_margin(deadline_ms: Option<u64>) -> Option<u64> {
+    deadline_ms.map(|time_ms| time_ms.saturating_add(DEADLINE_MARGIN_MS).min(i64::MAX as u64))
+}
+
 fn is_large_collection(value: &RdbValue) -> bool {
     fn is_large(lengths: impl Iterator<Item = usize>) -> bool {
         lengths.map(|length| length + ELEMENT_OVERHEAD_BYTES).sum::<usize>() > MAX_RESTORE_BYTES
@@ -58,8 +62,13 @@ fn is_large_collection(value: &RdbValue) -> bool {
     }
 }
 
-/// Whether [`Pipeline::add_replacement`] writes `value` to Tercet in parts.
-pub fn is_large_value(value: &RdbValue) -> bool {
+/// Whether [`Pipeline::add_replacement`] needs several commands to write `value` to Tercet.
+pub fn needs_several_commands(value: &RdbValue) -> bool {
+    is_large_value(value)
+        || matches!(value, RdbValue::Stream(stream) if stream.get_deduplication().is_some())
+}
+
+fn is_large_value(value: &RdbValue) -> bool {
     let max_payload_bytes = match value {
         RdbValue::String(bytes) => bytes.len(),
         RdbValue::Stream(stream) => estimate_payload_bytes(stream),
@@ -149,13 +158,23 @@ impl Pipeline {
             self.add_command(&arguments[..if deadline_ms.is_some() { 5 } else { 3 }]);
         } else {
             let payload = value.encode_payload(self.format.unwrap_or(Dialect::Redis.into()));
-            self.add_command(&[b"RESTORE", key, deadline, &payload, b"REPLACE", b"ABSTTL"]);
+            if let RdbValue::Stream(stream) = value
+                && self.format.is_none()
+                && stream.get_deduplication().is_some()
+            {
+                let deadline = buffer.format(add_margin(deadline_ms).unwrap_or(0)).as_bytes();
+                self.add_command(&[b"RESTORE", key, deadline, &payload, b"REPLACE", b"ABSTTL"]);
+                // Before an upgrade is finalized, RESTORE drops the producers, and this fails.
+                self.add_deduplication_limits(key, stream);
+                self.add_deadline(b"PEXPIREAT", key, deadline_ms, &[]);
+            } else {
+                self.add_command(&[b"RESTORE", key, deadline, &payload, b"REPLACE", b"ABSTTL"]);
+            }
         }
     }
 
     fn add_parts(&mut self, key: &[u8], value: &RdbValue, deadline_ms: Option<u64>) {
-        let interim_deadline_ms = deadline_ms
-            .map(|time_ms| time_ms.saturating_add(DEADLINE_MARGIN_MS).min(i64::MAX as u64));
+        let interim_deadline_ms = add_margin(deadline_ms);
         self.add_command(&[b"DEL", key]);
         match value {
             RdbValue::String(bytes) => self.add_string(key, bytes, interim_deadline_ms),

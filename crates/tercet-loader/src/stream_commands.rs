@@ -103,18 +103,29 @@ impl Pipeline {
                 group.position.read_count.and_then(|count| i64::try_from(count).ok()).unwrap_or(-1);
             add_command(&[b"XGROUP", b"SETID", key, name], format!("{id} ENTRIESREAD {count}"));
         }
-        if let Some(state) = stream.get_deduplication() {
-            let DeduplicationLimits { duration_seconds, max_message_count } = state.get_limits();
-            let limits =
-                format!("IDMP-DURATION {duration_seconds} IDMP-MAXSIZE {max_message_count}");
-            add_command(&[b"XCFGSET", key], limits);
-            for (name, producer) in state.get_producers() {
-                // XIDMPRECORD needs the entry.
-                let messages = producer.iter_messages();
-                for (message, id) in messages.filter(|(_, id)| stream.get_entry(*id).is_some()) {
-                    add_command(&[b"XIDMPRECORD", key, name, message], format_stream_id(id));
-                }
+        self.add_deduplication_limits(key, stream);
+        for (name, producer) in
+            stream.get_deduplication().iter().flat_map(|state| state.get_producers())
+        {
+            // XIDMPRECORD needs the entry.
+            let messages = producer.iter_messages();
+            for (message, id) in messages.filter(|(_, id)| stream.get_entry(*id).is_some()) {
+                self.add_command(&[
+                    b"XIDMPRECORD",
+                    key,
+                    name,
+                    message,
+                    format_stream_id(id).as_bytes(),
+                ]);
             }
         }
+    }
+
+    pub(crate) fn add_deduplication_limits(&mut self, key: &[u8], stream: &Stream) {
+        let Some(state) = stream.get_deduplication() else { return };
+        let DeduplicationLimits { duration_seconds, max_message_count } = state.get_limits();
+        let limits = format!("IDMP-DURATION {duration_seconds} IDMP-MAXSIZE {max_message_count}");
+        let prefix = [b"XCFGSET", key].into_iter();
+        self.add_command(&Vec::from_iter(prefix.chain(limits.split(' ').map(str::as_bytes))));
     }
 }

@@ -108,6 +108,8 @@ pub(crate) async fn execute_all(
 struct Transaction {
     id: [u8; 16],
     marker: Vec<u8>,
+    /// What the first attempt found there.
+    old_marker_value: Option<Value>,
     markers: Arc<Markers>,
     pipeline: Pipeline,
 }
@@ -127,7 +129,7 @@ impl Transaction {
         let (id, marker): ([u8; 16], _) = (rand::random(), markers.format_key(permit));
         let arguments = [b"SET", &marker[..], &id, b"EX", MARKER_TTL_SECONDS];
         let pipeline = Pipeline::from_command(permit.slot, &arguments);
-        Self { id, marker, markers: markers.clone(), pipeline }
+        Self { id, marker, old_marker_value: None, markers: markers.clone(), pipeline }
     }
 
     async fn commit(&mut self, client: &ClusterClient) -> Result<Outcome> {
@@ -175,7 +177,7 @@ impl Transaction {
         }))
     }
 
-    async fn try_commit(&self, connection: &mut Connection, is_retry: bool) -> Result<Outcome> {
+    async fn try_commit(&mut self, connection: &mut Connection, is_retry: bool) -> Result<Outcome> {
         let (marker, guard) = (&self.marker, self.markers.get_guard(self.pipeline.slot));
         let guard_key = guard.format_key();
         if is_retry && let Some(refusal) = self.find_oversized_request(connection).await? {
@@ -196,6 +198,11 @@ impl Transaction {
             self.markers.lost_reply_count.fetch_add(1, Ordering::Relaxed);
             return Ok(Outcome::LostReply);
         }
+        ensure!(
+            *self.old_marker_value.get_or_insert_with(|| replies[1].clone()) == replies[1],
+            "another client has changed key {}, so the outcome of a transaction is unknown",
+            quote_bytes(marker)
+        );
         let command_count = self.pipeline.count_commands();
         let replies = connection.exchange(&[&self.pipeline.requests], command_count).await?;
         check_transient_errors(&replies)?;

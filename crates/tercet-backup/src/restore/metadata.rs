@@ -7,6 +7,7 @@ use tercet_archive::format::format_time;
 use tercet_cluster::ChangeTimes;
 use tercet_loader::CONTROLLER_TIMEOUT;
 use tercet_reader::Source;
+use tercet_wire::ClusterVersion;
 use tokio::time::timeout;
 
 use super::RestoreArgs;
@@ -15,9 +16,29 @@ const FUNCTIONS_KEY: &str = "compute/functions";
 const SCRIPT_KEY_PREFIX: &str = "compute/scripts/";
 const USERS_AND_SETTINGS_KEYS: [&str; 2] = ["compute/settings", "compute/users"];
 
-/// Takes the key of the libraries, the users or the settings, and its value in a backup. Returns
-/// the value to store. Only the compute nodes' crate knows their encodings.
-pub type ConvertValue = fn(&str, Option<&[u8]>) -> Result<Vec<u8>>;
+/// Takes the key of the libraries, the users or the settings, its value in a backup, and the cluster's
+/// version. Returns the value to store. Only the compute nodes' crate knows their encodings.
+pub type ConvertValue = fn(&str, Option<&[u8]>, ClusterVersion) -> Result<Vec<u8>>;
+
+fn iter_selected_keys(args: &RestoreArgs) -> impl Iterator<Item = &'static str> {
+    let requested_keys = USERS_AND_SETTINGS_KEYS.into_iter().filter(|_| args.users_and_settings);
+    [FUNCTIONS_KEY].into_iter().chain(requested_keys)
+}
+
+/// Finds a value that the cluster could not read, before anything is written.
+pub(super) fn check_metadata(
+    source: &Source,
+    backup: &Backup,
+    args: &RestoreArgs,
+    convert_value: ConvertValue,
+) -> Result<()> {
+    let metadata = backup.metadata.get_state(args.time.unwrap_or(u64::MAX));
+    let version = source.controller.get_topology().get_cluster_version();
+    iter_selected_keys(args).try_for_each(|key| {
+        let value = metadata.get(key).map(|value| ChangeTimes::split_value(value).0);
+        convert_value(key, value, version).map(drop)
+    })
+}
 
 pub(super) async fn restore_metadata(
     source: &Source,
@@ -42,9 +63,8 @@ pub(super) async fn restore_metadata(
             tracing::warn!("{}: {error}", describe_failure(key));
         }
     }
-    let requested_keys = USERS_AND_SETTINGS_KEYS.into_iter().filter(|_| args.users_and_settings);
     let mut gaps = Vec::new();
-    for key in [FUNCTIONS_KEY].into_iter().chain(requested_keys) {
+    for key in iter_selected_keys(args) {
         let value = metadata.get(key).map(|value| ChangeTimes::split_value(value).0);
         let current = get_current(key);
         let (current_value, change_times) =
@@ -66,7 +86,8 @@ pub(super) async fn restore_metadata(
             continue;
         }
         if is_replaced {
-            let mut value = convert_value(key, value)?;
+            let mut value =
+                convert_value(key, value, controller.get_topology().get_cluster_version())?;
             let now_ms = source.read_undisputed_time_ms().await?.unwrap_or(0);
             change_times.append_suffix(&mut value, now_ms);
             let revision = current.map(|entry| entry.revision);

@@ -12,13 +12,14 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use keys::KeyRestore;
 pub use list::{ListBackupsArgs, run_list_backups};
-use metadata::{ConvertValue, restore_metadata};
+use metadata::{ConvertValue, check_metadata, restore_metadata};
 use report::Report;
 use tercet_archive::catalog::Backup;
 use tercet_archive::format::{Manifest, format_time};
 use tercet_archive::{KeyFilter, Location, LocationArgs, SelectionArgs, parse_time};
 use tercet_loader::{
-    ClientArgs, ClusterClient, Connector, Loader, LoaderConfig, PartArgs, connect_to_cluster,
+    ClientArgs, ClusterClient, Connector, Loader, LoaderConfig, PartArgs, PartsState,
+    connect_to_cluster,
 };
 use tercet_log::Slot;
 use tercet_net::NetworkConfig;
@@ -107,6 +108,7 @@ pub fn run_restore(args: RestoreArgs, convert_value: ConvertValue) -> Result<()>
         let connector = Connector::new(&args.client, &network)?.with_bulk_pacing();
         let client = ClusterClient::new(controller.clone(), connector);
         let source = Source::new(network, controller);
+        check_metadata(&source, &backup, &args, convert_value).context("nothing was written")?;
         // This can delete the loader's user, so it comes last.
         let metadata_restore = restore_metadata(&source, &backup, &args, convert_value);
         let summary = if args.part.finish {
@@ -130,8 +132,10 @@ async fn finish_parts(
     input: &str,
     metadata_restore: impl Future<Output = Result<()>>,
 ) -> Result<String> {
-    client.check_parts("restore", input).await?;
-    metadata_restore.await.context(INCOMPLETE_ERROR)?;
+    // Applications may have changed the metadata since an earlier --finish.
+    if client.check_parts("restore", input).await? == PartsState::Complete {
+        metadata_restore.await.context(INCOMPLETE_ERROR)?;
+    }
     if let Err(error) = client.release_parts(input).await {
         tracing::warn!("the keys tercet-import:* stay for up to a week: {error:#}");
     }

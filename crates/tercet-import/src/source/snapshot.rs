@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use tercet_commands::MAX_COLLECTION_KEY_BYTES;
-use tercet_loader::{BATCH_BYTES, ReplacementWriter, Write, is_large_value};
+use tercet_loader::{BATCH_BYTES, ReplacementWriter, Write, needs_several_commands};
 use tercet_migration::Libraries;
 use tercet_migration::rdb_input::read_snapshot;
 use tercet_migration::topology::SlotSet;
@@ -25,8 +25,8 @@ const PART_BYTES: usize = BATCH_BYTES;
 /// The type byte and the length.
 const EMPTY_STRING_VALUE: &[u8] = &[0, 0];
 
-/// Returns the last part of the current value if it is too large for one transaction.
-fn find_large_value<R: BufRead>(
+/// Returns the last part of the current value unless it can be queued undecoded.
+fn find_divided_value<R: BufRead>(
     reader: &FileReader<R>,
 ) -> Result<Option<Cow<'_, RdbValue<'static>>>> {
     // Compression can make a string 88 times smaller.
@@ -36,7 +36,7 @@ fn find_large_value<R: BufRead>(
         (None, part) if part.len() > max_undecoded_bytes => Cow::Owned(decode_value(part)?),
         (None, _) => return Ok(None),
     };
-    Ok(is_large_value(&value).then_some(value))
+    Ok(needs_several_commands(&value).then_some(value))
 }
 
 /// Verifies the checksum, and that Tercet can decode and store every key. Calls `handle_key` for
@@ -80,6 +80,7 @@ pub fn import_snapshot(input: impl BufRead, slots: Option<&SlotSet>, sink: &Sink
     let mut reported_offset = 0;
     read_snapshot(input, libraries, |reader| {
         let (slot, deadline_ms) = (hash_slot(&reader.get_key().name), reader.get_key().deadline_ms);
+        sink.slot_coverage.add_slot(slot);
         if slots.is_some() && reader.is_valkey_hash_with_deadlines() {
             sink.uncertain_keys.expiring_hashes.lock().add_key(&reader.get_key().name);
         }
@@ -101,7 +102,7 @@ pub fn import_snapshot(input: impl BufRead, slots: Option<&SlotSet>, sink: &Sink
             let key = &reader.get_key().name;
             if is_expired {
                 // It is only counted.
-            } else if let Some(value) = find_large_value(reader)? {
+            } else if let Some(value) = find_divided_value(reader)? {
                 let mut writer = ReplacementWriter::new(&sink.queue);
                 if is_first {
                     // Only a creation is checked for a duplicate key.

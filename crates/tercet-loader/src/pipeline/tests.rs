@@ -2,13 +2,31 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tercet_commands::{Context, resolve_command};
 use tercet_data::json::PackedValue;
-use tercet_data::{KeyHasher, SlotTable};
+use tercet_data::{KeyHasher, SlotTable, Transaction};
 use tercet_resp::RequestParser;
+use tercet_wire::ClusterVersion;
 
 use super::*;
 
 const KEY: &[u8] = b"key";
 const DEADLINE_MS: u64 = 5000;
+
+/// Returns the first error reply.
+fn execute_commands(
+    transaction: &mut Transaction,
+    pipeline: &Pipeline,
+    version: ClusterVersion,
+) -> Result<(), String> {
+    pipeline.iter_requests().try_for_each(|request| {
+        let (mut parser, mut reply) = (RequestParser::default(), Vec::new());
+        let arguments = parser.parse(request).unwrap().unwrap().arguments;
+        let mut context = Context::new(transaction, ReplyWriter::new(&mut reply, Protocol::Resp2));
+        context.cluster_version = version;
+        _ = resolve_command(&arguments).unwrap().execute(&mut context, &arguments);
+        drop(context);
+        if reply.starts_with(b"-") { Err(reply.escape_ascii().to_string()) } else { Ok(()) }
+    })
+}
 
 /// Writes `value` over another type in parts of `part_bytes`, and compares the result.
 fn check_parts(value: &RdbValue, part_bytes: usize) -> Pipeline {
@@ -16,14 +34,7 @@ fn check_parts(value: &RdbValue, part_bytes: usize) -> Pipeline {
     pipeline.add_parts(KEY, value, Some(DEADLINE_MS));
     let (mut table, mut effects) = (SlotTable::new(KeyHasher::new(rand::random())), Vec::new());
     let mut transaction = table.begin(1, &mut effects);
-    for request in pipeline.iter_requests() {
-        let (mut parser, mut reply) = (RequestParser::default(), Vec::new());
-        let arguments = parser.parse(request).unwrap().unwrap().arguments;
-        let writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
-        let spec = resolve_command(&arguments).unwrap();
-        _ = spec.execute(&mut Context::new(&mut transaction, writer), &arguments);
-        assert!(!reply.starts_with(b"-"), "{}: {}", request.escape_ascii(), reply.escape_ascii());
-    }
+    assert_eq!(execute_commands(&mut transaction, &pipeline, ClusterVersion::MAX), Ok(()));
     assert_eq!(transaction.get_metadata(KEY).unwrap().unwrap().deadline_ms, Some(DEADLINE_MS));
     let actual = RdbValue::from(transaction.get_value(KEY).unwrap().unwrap());
     let [actual, expected] = [&actual, value].map(|value| value.encode_payload(Dialect::Redis));
@@ -88,4 +99,22 @@ fn element_that_exceeds_a_part_has_its_own_request() {
     let mut expected = Vec::new();
     encode_request(&mut expected, &[b"RPUSH", KEY, &elements[2]]);
     assert!(pipeline.iter_requests().any(|request| request == expected));
+}
+
+#[test]
+fn stream_with_producers_is_refused_before_the_upgrade_is_finalized() {
+    let (mut table, mut effects) = (SlotTable::new(KeyHasher::new(rand::random())), Vec::new());
+    let transaction = &mut table.begin(1, &mut effects);
+    let addition = ["XADD", "key", "IDMP", "producer", "message", "*", "field", "value"];
+    let addition = Pipeline::from_command(0, &addition.map(str::as_bytes));
+    execute_commands(transaction, &addition, ClusterVersion::MAX).unwrap();
+    let (mut pipeline, value) = (Pipeline::new(0), transaction.get_value(KEY).unwrap().unwrap());
+    pipeline.add_replacement(KEY, &value.into(), Some(DEADLINE_MS));
+
+    let error = execute_commands(transaction, &pipeline, ClusterVersion(6)).unwrap_err();
+    assert!(error.contains("needs cluster version 7"), "{error}");
+    execute_commands(transaction, &pipeline, ClusterVersion::MAX).unwrap();
+    execute_commands(transaction, &addition, ClusterVersion::MAX).unwrap();
+    assert_eq!(transaction.get_stream(KEY).unwrap().unwrap().len(), 1);
+    assert_eq!(transaction.get_metadata(KEY).unwrap().unwrap().deadline_ms, Some(DEADLINE_MS));
 }

@@ -5,7 +5,10 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use rustix::process::Signal;
-use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, Role, wait_until};
+use tercet_cluster::CLUSTER_VERSION_KEY;
+use tercet_controller_client::ControllerClient;
+use tercet_net::Network;
+use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, Role, Value, wait_until};
 
 use crate::continuous::{Archiver, assert_counters_equal, increment_counters};
 use crate::support::*;
@@ -37,6 +40,27 @@ fn changes_between_two_uploads_keep_their_times() {
         client.call(["FCALL", "version", "1", "key"]).as_integer() != Some(3)
     });
     assert_eq!(client.call(["FCALL", "version", "1", "key"]).as_integer(), Some(2));
+}
+
+#[test]
+fn users_that_the_previous_release_cannot_read_are_not_restored() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    let location = cluster.directory().join("backups").display().to_string();
+    let mut client = cluster.connect();
+    call_all(&mut client, &["SET key 1", "ACL SETUSER game +@all -xcfgset"]);
+    cluster.run_command(&["backup", &location]);
+    call_all(&mut client, &["DEL key", "ACL DELUSER game"]);
+    // The command then sees an upgrade that is not finalized.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let controller =
+            ControllerClient::spawn(Network::default(), cluster.get_addresses(Role::Controller));
+        let revision = controller.read_topology().await.metadata[CLUSTER_VERSION_KEY].revision;
+        let key = CLUSTER_VERSION_KEY.to_owned();
+        controller.swap_metadata(key, Some(revision), Some(vec![6].into())).await.unwrap();
+    });
+    let restore = cluster.build_command(&["restore", &location, "--users-and-settings"]);
+    assert_fails_with(restore, "user \"game\" needs cluster version 7");
+    assert_eq!(call_all(&mut client, &["DBSIZE", "ACL GETUSER game"]), [0.into(), Value::Null]);
 }
 
 #[test]

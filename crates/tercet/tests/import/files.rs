@@ -254,6 +254,22 @@ fn parts_import_their_own_files_and_finish_checks_that() {
 }
 
 #[test]
+fn part_that_lacks_a_file_is_not_complete() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    let keys = (1000..4000).map(|index| index.to_string());
+    let keys = keys.filter(|key| tercet_resp::hash_slot(key.as_bytes()) < 8192);
+    let entries = String::from_iter(keys.map(|key| format!("\0\x04{key}\x01v")));
+    let path = write_file(&cluster, "low.rdb", &[entries.as_bytes()]);
+    let import = cluster.build_command(&["import", "--rdb", &path, "--slots", "0-16383"]);
+    assert_fails_with(import, "to 16383, so a file is missing");
+    assert_fails_with(cluster.build_command(&["import", "--finish"]), "no run with --slots");
+    cluster.run_command(&["import", "--rdb", &path, "--slots", "0-8191", "--overwrite"]);
+    let empty_path = write_file(&cluster, "empty.rdb", &[]);
+    cluster.run_command(&["import", "--rdb", &empty_path, "--slots", "8192-16383"]);
+    cluster.run_command(&["import", "--finish"]);
+}
+
+#[test]
 fn part_is_refused_if_another_has_a_different_version_of_its_library() {
     let cluster = Cluster::builder().compute_nodes(2).start();
     // The keys are in the slots 3300, 7365 and 15495.

@@ -106,6 +106,43 @@ fn write_of_an_interrupted_import_does_not_reach_the_next_import() {
 }
 
 #[test]
+fn interrupted_finish_can_be_repeated() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let proxy = HoldingProxy::start(&mut cluster);
+    let (mut client, (server, _)) = (cluster.connect(), start_source("valkey-server", &[]));
+    cluster.run_command(&["import", "--rdb", &save_snapshot(&server), "--slots", "0-16383"]);
+    proxy.hold_request("DELIFEQ");
+    let mut tool = spawn_tool(&cluster, &["import", "--finish"]);
+    let _held = proxy.wait_for_held_connection();
+    tool.kill().and_then(|()| tool.wait()).unwrap();
+    // As if the first deletion had arrived.
+    let guard = format!("tercet-import:{{{}}}", tercet_resp::find_slot_tag(0));
+    client.call_until_success(["DEL", &guard]);
+    cluster.run_command(&["import", "--finish"]);
+    assert_eq!(client.call_until_success(["DBSIZE"]), 0.into());
+}
+
+#[test]
+fn transaction_is_not_repeated_after_a_client_has_changed_its_marker() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let proxy = HoldingProxy::start(&mut cluster);
+    let (mut client, (server, mut source)) =
+        (cluster.connect(), start_source("valkey-server", &[]));
+    let importer = Migration::start_import(&mut cluster, &[&server.address()]);
+    proxy.hold_request("INCRBY");
+    call_all(&mut source, &["INCRBY gold 100"]);
+    let held = proxy.wait_for_held_connection();
+    importer.send_signal(rustix::process::Signal::STOP);
+    held.disconnect_client().deliver_requests(|| {});
+    let markers = client.call_until_success(["KEYS", "tercet-import:*:0"]);
+    let marker = markers.as_array().unwrap()[0].as_str().unwrap();
+    client.call_until_success(["SET", marker, "other"]);
+    importer.send_signal(rustix::process::Signal::CONT);
+    importer.assert_exit(1, "another client has changed key");
+    assert_eq!(call_all(&mut client, &["GET gold"]), ["100".into()]);
+}
+
+#[test]
 fn abandoned_request_neither_stops_the_clock_nor_replaces_a_library() {
     let format_library = |result| {
         format!(
