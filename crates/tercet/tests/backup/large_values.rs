@@ -1,6 +1,6 @@
 //! Values and slots that exceed what one request or reply of the cluster can hold.
 
-use tercet_testkit::{Cluster, ClusterClient, Value};
+use tercet_testkit::{Cluster, ClusterClient, Value, expect_known_failure};
 
 use crate::support::*;
 
@@ -85,4 +85,16 @@ fn slot_whose_names_exceed_a_reply_is_listed() {
     assert_eq!(client.call_until_success(["DBSIZE"]), 5001.into());
     cluster.run_command(&["restore", &location, "--exact"]);
     assert_eq!(client.call_until_success(["DBSIZE"]), 1.into());
+}
+
+#[test]
+fn verify_compares_a_value_that_exceeds_a_reply() {
+    let cluster = Cluster::builder().compute_nodes(1).env("TERCET_TOTAL_MEMORY", "1GiB").start();
+    let file = cluster.directory().join("dump.rdb").display().to_string();
+    call_all(&mut cluster.connect(), &["SETRANGE bitmap 60000000 x"]);
+    cluster.run_command(&["export", "--rdb", &file, "--format", "valkey"]);
+    let output = cluster.build_command(&["import", "--verify", "--rdb", &file]).output().unwrap();
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() || error.contains("cannot read key \"bitmap\""), "{error}");
+    expect_known_failure(if output.status.success() { Ok(()) } else { Err(error.into()) });
 }
