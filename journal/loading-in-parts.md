@@ -20,10 +20,17 @@ One run each with `--total-memory 1GiB`, in a development build on a busy machin
 |---|---|---|
 | String of 320 MiB | 4.2 s | 10.0 s |
 | Stream of 330 MB | 3.6 s | 5.2 s |
+| List of 330 MB | 7.1 s | 6.2 s |
+| Hash of 600 MB, which exceeds `--max-memory` | 79 s | 7.5 s |
 | Array of 64 MiB, with 1.6 million objects | 3.4 s | 5.4 s |
 | Object of 64 MiB, with 1.9 million members | 9.2 s | 10.4 s |
 | JSON string of 64 MiB, with 402 MB of text | 3.8 s | 7.0 s |
 | Element of 26,843,510 bytes | 0.5 s | 0.5 s |
+
+With 16 GiB, a string of 512 MiB took 11.6 and 14.3 s, and a stream of 700 MB 7.8 and 10.5 s.
+
+The hash first failed with `OOM`, although single `HSET`s had built it: the parts arrived faster than the node evicted them. A transaction that gets `OOM` is now repeated each second for 15 s, with the same ID
+(`transaction_is_repeated_while_the_node_lacks_memory`). That also delays the error for a value that cannot fit.
 
 **Wrong guess.** That an import could decide by the size in the file. Compression makes a bitmap 88 times smaller, so it decodes every string above 64 KiB.
 

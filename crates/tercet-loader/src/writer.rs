@@ -13,10 +13,12 @@ use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use tercet_resp::{Value, find_slot_tag, hash_slot};
+use tokio::time::{Instant, sleep};
 
 use crate::batch::Batch;
 use crate::guard::Guard;
@@ -35,6 +37,8 @@ const SIZE_ERRORS: [&str; 2] = ["ERR the changes exceed", "ERR transaction excee
 const REQUEST_LIMIT_PARAMETER: &str = "client-query-buffer-limit";
 /// Keeps the records of the parts far below the limit.
 const SPLIT_PART_COUNT: usize = 16;
+const OOM_RETRY_DELAY: Duration = Duration::from_secs(1);
+const OOM_TIMEOUT: Duration = Duration::from_secs(15);
 const KEYS_PER_DELETION: &[u8] = b"1000";
 
 /// The marker keys, named uniquely for this process.
@@ -135,7 +139,7 @@ impl Transaction {
     async fn commit(&mut self, client: &ClusterClient) -> Result<Outcome> {
         self.pipeline.add_command(&[b"EXEC"]);
         let (slot, mut retry) = (self.pipeline.slot, Retry::default());
-        let mut is_retry = false;
+        let (mut is_retry, mut first_oom_time) = (false, None);
         loop {
             let attempt = async {
                 let (address, mut connection) = client.take_connection(slot).await?;
@@ -148,6 +152,14 @@ impl Transaction {
                 result
             };
             match attempt.await {
+                // The node can evict the earlier parts of a large key only while its slot is idle.
+                Ok(Outcome::Refused(_, error))
+                    if error.starts_with("OOM")
+                        && first_oom_time.get_or_insert_with(Instant::now).elapsed()
+                            < OOM_TIMEOUT =>
+                {
+                    sleep(OOM_RETRY_DELAY).await
+                }
                 Ok(outcome) => return Ok(outcome),
                 Err(error) => {
                     client.record_redirect(slot, &error);

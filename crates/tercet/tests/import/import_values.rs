@@ -148,6 +148,20 @@ fn cut_over_copies_results_of_ties_and_expired_fields() {
 }
 
 #[test]
+fn transaction_is_repeated_while_the_node_lacks_memory() {
+    let (mut cluster, mut client, server, mut source) = start_both_sides(&[]);
+    let importer = Migration::start_import(&mut cluster, &[&server.address()]);
+    call_all(&mut client, &["CONFIG SET maxmemory 1"]);
+    call_all(&mut source, &["INCRBY gold 100"]);
+    tercet_testkit::wait_until("an OOM error", tercet_testkit::DEFAULT_TIMEOUT, || {
+        call_all(&mut client, &["INFO errorstats"])[0].as_str().unwrap().contains("OOM")
+    });
+    call_all(&mut client, &["CONFIG SET maxmemory 0"]);
+    importer.cut_over();
+    assert_eq!(call_all(&mut client, &["GET gold"]), ["100".into()]);
+}
+
+#[test]
 fn sort_does_not_store_a_field_that_has_expired_on_the_source() {
     let (mut cluster, mut client, server, mut source) =
         start_both_sides(&["--enable-debug-command", "yes"]);
