@@ -12,7 +12,6 @@ use tercet_cluster::{ChangeTimes, MetadataEntry, Topology};
 use tercet_commands::check_cluster_version;
 use tercet_controller_client::ControllerClient;
 use tercet_scripting::Libraries;
-use tercet_wire::ClusterVersion;
 
 use crate::acl::Users;
 use crate::metadata_encoding::{decode_value, encode_value};
@@ -46,18 +45,22 @@ impl MetadataKey {
 
 /// Returns what a restore stores under `key_name`, for its `value` in a backup. An absent value
 /// becomes the default one, since nodes keep the last value of a deleted key. Fails if a node of
-/// cluster `version` could not read it.
+/// the cluster version in `topology` could not read it.
 pub fn convert_restored_value(
     key_name: &str,
     value: Option<&[u8]>,
-    version: ClusterVersion,
+    topology: &Topology,
 ) -> anyhow::Result<Vec<u8>> {
     if let Some(value) = value.filter(|_| key_name == MetadataKey::Users.get_name()) {
         for user in Users::new(None).decode(value).context("cannot read the users")?.iter() {
             let subject = format!("an ACL rule of user {:?}", user.name);
             for selector in &user.selectors {
-                check_cluster_version(&subject, selector.find_min_version(), version)
-                    .map_err(|error| anyhow::anyhow!("{error}"))?;
+                check_cluster_version(
+                    &subject,
+                    selector.find_min_version(),
+                    topology.get_cluster_version(),
+                )
+                .map_err(|error| anyhow::anyhow!("{error}"))?;
             }
         }
     }

@@ -16,12 +16,14 @@ use bytes::Bytes;
 use tercet_cluster::message::{Request, Response};
 use tercet_cluster::{
     CertificateStatus, ClientCommand, ClusterStatus, CommandOutput, CommandResult,
-    ComputeRegistration, ComputeReport, ControllerError, REPLICA_RECOVERY_KEY, StorageRegistration,
-    StorageReport, Topology,
+    ComputeRegistration, ComputeReport, REPLICA_RECOVERY_KEY, StorageRegistration, StorageReport,
+    Topology,
 };
 use tercet_log::{DiskMark, NodeId};
 use tercet_net::Network;
 use tokio::sync::{mpsc, oneshot, watch};
+
+pub use tercet_cluster::{ControllerError, ImportLease};
 
 pub use crate::certificates::describe_certificates;
 pub use crate::clocks::read_controller_clocks;

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tercet_cluster::{ControllerError, ImportLease};
-use tercet_controller_client::ControllerClient;
+use tercet_controller_client::{ControllerClient, ControllerError, ImportLease};
 use tokio::time::{sleep, timeout};
 
 use crate::clock::read_import_clock;

@@ -4,10 +4,9 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use tercet_archive::catalog::Backup;
 use tercet_archive::format::format_time;
-use tercet_cluster::ChangeTimes;
+use tercet_cluster::{ChangeTimes, Topology};
 use tercet_loader::CONTROLLER_TIMEOUT;
 use tercet_reader::Source;
-use tercet_wire::ClusterVersion;
 use tokio::time::timeout;
 
 use super::RestoreArgs;
@@ -17,8 +16,8 @@ const SCRIPT_KEY_PREFIX: &str = "compute/scripts/";
 const USERS_AND_SETTINGS_KEYS: [&str; 2] = ["compute/settings", "compute/users"];
 
 /// Takes the key of the libraries, the users or the settings, its value in a backup, and the cluster's
-/// version. Returns the value to store. Only the compute nodes' crate knows their encodings.
-pub type ConvertValue = fn(&str, Option<&[u8]>, ClusterVersion) -> Result<Vec<u8>>;
+/// topology. Returns the value to store. Only the compute nodes' crate knows their encodings.
+pub type ConvertValue = fn(&str, Option<&[u8]>, &Topology) -> Result<Vec<u8>>;
 
 fn iter_selected_keys(args: &RestoreArgs) -> impl Iterator<Item = &'static str> {
     let requested_keys = USERS_AND_SETTINGS_KEYS.into_iter().filter(|_| args.users_and_settings);
@@ -33,10 +32,10 @@ pub(super) fn check_metadata(
     convert_value: ConvertValue,
 ) -> Result<()> {
     let metadata = backup.metadata.get_state(args.time.unwrap_or(u64::MAX));
-    let version = source.controller.get_topology().get_cluster_version();
+    let topology = source.controller.get_topology();
     iter_selected_keys(args).try_for_each(|key| {
         let value = metadata.get(key).map(|value| ChangeTimes::split_value(value).0);
-        convert_value(key, value, version).map(drop)
+        convert_value(key, value, &topology).map(drop)
     })
 }
 
@@ -86,8 +85,7 @@ pub(super) async fn restore_metadata(
             continue;
         }
         if is_replaced {
-            let mut value =
-                convert_value(key, value, controller.get_topology().get_cluster_version())?;
+            let mut value = convert_value(key, value, &controller.get_topology())?;
             let now_ms = source.read_undisputed_time_ms().await?.unwrap_or(0);
             change_times.append_suffix(&mut value, now_ms);
             let revision = current.map(|entry| entry.revision);

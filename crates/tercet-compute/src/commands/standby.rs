@@ -25,12 +25,12 @@ fn convert_value(
     key: MetadataKey,
     value: &[u8],
     own_user: &str,
-    version: tercet_wire::ClusterVersion,
+    topology: &Topology,
 ) -> anyhow::Result<[Vec<u8>; 2]> {
     let value = convert_restored_value(
         key.get_name(),
         Some(value).filter(|value| !value.is_empty()),
-        version,
+        topology,
     )?;
     Ok(match key {
         MetadataKey::Settings => {
@@ -121,8 +121,8 @@ impl ServerContext<'_> {
         let (node, user) = (self.node, self.session.user.clone());
         let update = async |metadata: Arc<Metadata>| {
             check_standby_id(node.metadata.standby.get_following_role_id(), operands[0])?;
-            let version = node.network.get_cluster_version();
-            let [new, current] = convert_value(&metadata, key, operands[2], &user.name, version)
+            let topology = node.controller.get_topology();
+            let [new, current] = convert_value(&metadata, key, operands[2], &user.name, &topology)
                 .map_err(|error| format!("cannot decode {}: {error:#}", key.get_name()))?;
             Ok(((new != current).then_some(new), ()))
         };

@@ -1,10 +1,9 @@
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tercet_commands::{Context, resolve_command};
+use tercet_commands::{Context, DEDUPLICATION_CLUSTER_VERSION, resolve_command};
 use tercet_data::json::PackedValue;
 use tercet_data::{KeyHasher, SlotTable, Transaction};
 use tercet_resp::RequestParser;
-use tercet_wire::ClusterVersion;
 
 use super::*;
 
@@ -15,13 +14,14 @@ const DEADLINE_MS: u64 = 5000;
 fn execute_commands(
     transaction: &mut Transaction,
     pipeline: &Pipeline,
-    version: ClusterVersion,
+    is_finalized: bool,
 ) -> Result<(), String> {
     pipeline.iter_requests().try_for_each(|request| {
         let (mut parser, mut reply) = (RequestParser::default(), Vec::new());
         let arguments = parser.parse(request).unwrap().unwrap().arguments;
         let mut context = Context::new(transaction, ReplyWriter::new(&mut reply, Protocol::Resp2));
-        context.cluster_version = version;
+        context.cluster_version = DEDUPLICATION_CLUSTER_VERSION;
+        context.cluster_version.0 -= u8::from(!is_finalized);
         _ = resolve_command(&arguments).unwrap().execute(&mut context, &arguments);
         drop(context);
         if reply.starts_with(b"-") { Err(reply.escape_ascii().to_string()) } else { Ok(()) }
@@ -34,7 +34,7 @@ fn check_parts(value: &RdbValue, part_bytes: usize) -> Pipeline {
     pipeline.add_parts(KEY, value, Some(DEADLINE_MS));
     let (mut table, mut effects) = (SlotTable::new(KeyHasher::new(rand::random())), Vec::new());
     let mut transaction = table.begin(1, &mut effects);
-    assert_eq!(execute_commands(&mut transaction, &pipeline, ClusterVersion::MAX), Ok(()));
+    assert_eq!(execute_commands(&mut transaction, &pipeline, true), Ok(()));
     assert_eq!(transaction.get_metadata(KEY).unwrap().unwrap().deadline_ms, Some(DEADLINE_MS));
     let actual = RdbValue::from(transaction.get_value(KEY).unwrap().unwrap());
     let [actual, expected] = [&actual, value].map(|value| value.encode_payload(Dialect::Redis));
@@ -107,14 +107,14 @@ fn stream_with_producers_is_refused_before_the_upgrade_is_finalized() {
     let transaction = &mut table.begin(1, &mut effects);
     let addition = ["XADD", "key", "IDMP", "producer", "message", "*", "field", "value"];
     let addition = Pipeline::from_command(0, &addition.map(str::as_bytes));
-    execute_commands(transaction, &addition, ClusterVersion::MAX).unwrap();
+    execute_commands(transaction, &addition, true).unwrap();
     let (mut pipeline, value) = (Pipeline::new(0), transaction.get_value(KEY).unwrap().unwrap());
     pipeline.add_replacement(KEY, &value.into(), Some(DEADLINE_MS));
 
-    let error = execute_commands(transaction, &pipeline, ClusterVersion(6)).unwrap_err();
+    let error = execute_commands(transaction, &pipeline, false).unwrap_err();
     assert!(error.contains("needs cluster version 7"), "{error}");
-    execute_commands(transaction, &pipeline, ClusterVersion::MAX).unwrap();
-    execute_commands(transaction, &addition, ClusterVersion::MAX).unwrap();
+    execute_commands(transaction, &pipeline, true).unwrap();
+    execute_commands(transaction, &addition, true).unwrap();
     assert_eq!(transaction.get_stream(KEY).unwrap().unwrap().len(), 1);
     assert_eq!(transaction.get_metadata(KEY).unwrap().unwrap().deadline_ms, Some(DEADLINE_MS));
 }
