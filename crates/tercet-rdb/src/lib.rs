@@ -1,12 +1,13 @@
 //! Redis's RDB format, as used in DUMP payloads and snapshot files.
 //!
 //! The decoder reads every encoding of strings, lists, sets, sorted sets, hashes and streams that
-//! Redis up to 8.12 and Valkey up to 9.2 write, and the text encoding of JSON documents. It trusts no length in its input. The encoder writes
+//! Redis up to 8.12 and Valkey up to 9.2 write, and the text and CBOR encodings of JSON documents. It trusts no length in its input. The encoder writes
 //! the plain encodings of RDB version 11 (Redis 7.2), and one [`Dialect`] of field deadlines.
 
 #![forbid(unsafe_code)]
 
 mod bytes;
+mod cbor;
 mod decoder;
 mod encoder;
 mod file;

@@ -6,7 +6,7 @@ use tercet_data::json::PackedValue;
 
 use crate::decoder::Decoder;
 use crate::encoder::Encoder;
-use crate::{RdbError, Result, format};
+use crate::{RdbError, Result, cbor, format};
 
 // Each field of a module's value follows one of these.
 pub(crate) const END: u64 = 0;
@@ -21,6 +21,8 @@ const NAME_ALPHABET: &[u8; 64] =
 const VERSION_BITS: u32 = 10;
 /// `ReJSON-RL` in encoding version 3, whose only field is the document's text.
 const JSON_ID: u64 = 0x45e2_5238_df91_2c03;
+/// Version 4 has the document as CBOR instead.
+const CBOR_JSON_ID: u64 = JSON_ID + 1;
 
 /// An ID has nine characters of 6 bits, and then the encoding version.
 pub(crate) fn decode_name(id: u64) -> String {
@@ -31,14 +33,18 @@ impl<R: Read> Decoder<R> {
     /// Reads a module's value, which must be a document.
     pub(crate) fn read_json(&mut self) -> Result<PackedValue> {
         let id = self.read_length()?;
-        if id != JSON_ID {
+        if id != JSON_ID && id != CBOR_JSON_ID {
             let version = (id % (1 << VERSION_BITS)) as u16;
             return Err(RdbError::UnsupportedModuleType { name: decode_name(id), version });
         }
         self.expect_field(STRING)?;
-        let text = self.read_string()?;
+        let bytes = self.read_string()?;
         self.expect_field(END)?;
-        Ok(PackedValue::parse(&text)?)
+        if id == JSON_ID {
+            return Ok(PackedValue::parse(&bytes)?);
+        }
+        self.charge_expansion(bytes.len() as u64 * cbor::MAX_TEXT_RATIO)?;
+        Ok(PackedValue::parse(cbor::convert_to_text(&bytes)?.as_bytes())?)
     }
 
     fn expect_field(&mut self, expected: u64) -> Result<()> {

@@ -319,3 +319,56 @@ fn document_has_the_encoding_of_valkey_json() {
     let encoded = [&payload[..11], &length, expected.as_bytes(), b"\0\x0b\0"].concat();
     assert!(value.encode_payload(Dialect::Redis).starts_with(&encoded));
 }
+
+fn decode_cbor_document(cbor: &[u8]) -> Option<String> {
+    let length = (cbor.len() as u32).to_be_bytes();
+    let value =
+        [b"\x07\x81\x45\xe2\x52\x38\xdf\x91\x2c\x04\x05\x80", &length[..], cbor, b"\0"].concat();
+    match tercet_rdb::decode_value(&value).ok()? {
+        RdbValue::Json(document) => Some(document.as_value().to_string()),
+        _ => None,
+    }
+}
+
+#[test]
+fn document_of_redis_8_8_is_decoded() {
+    // The reply of the module to DUMP.
+    let payload = b"\x07\x81\x45\xe2\x52\x38\xdf\x91\x2c\x04\x05\x04\xd8\x48\x41\x01\0\x0e\0\x6c\x30\x6c\xf0\x3a\x2e\x8a\xe3";
+    let value = decode_payload(payload).unwrap();
+    assert!(matches!(&value, RdbValue::Json(document) if document.as_value().to_string() == "[1]"));
+
+    let cases: [(&[u8], _); 11] = [
+        (b"\xa2\x61b\x83\xf4\xf5\xf6\x62\xc3\xa9\x62\"\n", r#"{"b":[false,true,null],"é":"\"\n"}"#),
+        (b"\x82\x1b\xff\xff\xff\xff\xff\xff\xff\xff\x38\x63", "[18446744073709551615,-100]"),
+        (
+            b"\x83\xf9\x3c\x00\xfa\x47\xc3\x50\x00\xfb\x3f\xf1\x99\x99\x99\x99\x99\x9a",
+            "[1.0,100000.0,1.1]",
+        ),
+        (b"\x82\xd8\x40\x41\xff\xd8\x48\x41\xff", "[[255],[-1]]"),
+        (b"\x82\xd8\x45\x42\x00\xff\xd8\x4d\x42\x00\xff", "[[65280],[-256]]"),
+        (b"\x82\xd8\x46\x44\xfe\xff\xff\xff\xd8\x4e\x44\xfe\xff\xff\xff", "[[4294967294],[-2]]"),
+        (
+            b"\x82\xd8\x47\x48\0\0\0\0\0\0\0\x80\xd8\x4f\x48\0\0\0\0\0\0\0\x80",
+            "[[9223372036854775808],[-9223372036854775808]]",
+        ),
+        (b"\xd8\x54\x46\xcd\x34\x00\x3e\x00\xc0", "[0.3,1.5,-2.0]"),
+        (b"\xda\0\x01\0\0\x44\x9a\x3e\xc0\x3f", "[0.3,1.5]"),
+        (b"\xd8\x55\x44\x9a\x99\x99\x3e", "[0.3]"),
+        (b"\xd8\x56\x48\x9a\x99\x99\x99\x99\x99\xf1\x3f", "[1.1]"),
+    ];
+    for (cbor, expected) in cases {
+        assert_eq!(decode_cbor_document(cbor).as_deref(), Some(expected));
+        assert!((0..cbor.len()).all(|length| decode_cbor_document(&cbor[..length]).is_none()));
+        // No damage causes a panic.
+        for (index, byte) in
+            (0..cbor.len()).flat_map(|index| (0..=255).map(move |byte| (index, byte)))
+        {
+            decode_cbor_document(&[&cbor[..index], &[byte], &cbor[index + 1..]].concat());
+        }
+    }
+    for cbor in
+        [&b"\xa1\x01\x01"[..], b"\xf9\x7c\x00", b"\x01\x01", b"\xd8\x45\x41\0", &[0x81; 100_000]]
+    {
+        assert_eq!(decode_cbor_document(cbor), None);
+    }
+}
