@@ -9,8 +9,9 @@
 - **Result.** ioredis 5 and 6 and GLIDE, with six clients each on keys of all nodes, in six moves and a crash: 10 lost updates before, and 1 with 8 errors
   after (one run each).
 - **Cost.** A connection's first unconditional transaction can get that error. Its retry executes.
-- **No complete fix is possible.** A new connection, or one that has had no or both kinds of transactions, shows nothing. The former owner could list its watchers in a planned
-  move, but not after a crash, and nothing identifies one client's connections among those of a host. Only refusing every transaction of these libraries is
-  safe, and for as long as an application may wait between WATCH and MULTI, which has no limit.
-- **Tests.** `watches::client_that_always_watches_gets_an_error_if_its_watch_stayed_on_the_former_owner`.
-  `transaction_fails_if_its_client_has_reloaded_the_map_since_watch` is still expected to fail.
+- **Wrong guess.** No more seemed possible, since a new connection shows nothing, and a crashed owner cannot list its watchers. But it can report them beforehand.
+- **Second fix.** The digests of watched keys now reach the next owner like [those of writes](../repeated-writes.md). It aborts an unwatched transaction that uses such a key, once for each report.
+  The keys that a closing connection watches count too, since redis-rs replaces the one on which it has followed a redirect to an unknown node.
+  An unconditional transaction on a key that was watched in the 0.4 s before the move gets that error too.
+- **Not fixed.** A transaction that uses none of its watched keys, or that arrives before the node has seen that close.
+- **Tests.** `watches::client_that_always_watches_gets_an_error_if_its_watch_stayed_on_the_former_owner`, `transaction_fails_if_its_client_has_reloaded_the_map_since_watch`.

@@ -14,7 +14,9 @@ use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use tercet_commands::{CommandSpec, get_all_commands};
 use tercet_log::Time;
-use tercet_pipeline::{ClientIdentity, ClientProfile, Outcome, ReportedSlots, UndeliveredWrites};
+use tercet_pipeline::{
+    ClientIdentity, ClientProfile, Outcome, ReportedSlots, UndeliveredWrites, WatchedKeys,
+};
 use tercet_resp::{Protocol, ReplyWriter};
 
 pub(crate) use self::description::describe_client;
@@ -150,6 +152,8 @@ pub(crate) struct Client {
     /// The reports that wait for the end of a pipeline.
     pub undelivered_writes: Mutex<UndeliveredWrites>,
     pub has_undelivered_writes: AtomicBool,
+    /// Valid while `activity.has_watches` is set.
+    pub watched_keys: Mutex<WatchedKeys>,
     move_reports: Mutex<VecDeque<Arc<MoveReport>>>,
     has_move_reports: AtomicBool,
     mailbox: Mutex<Mailbox>,
@@ -401,6 +405,7 @@ impl Clients {
             outcome_format: AtomicCell::new(None),
             undelivered_writes: Mutex::default(),
             has_undelivered_writes: AtomicBool::new(false),
+            watched_keys: Mutex::default(),
             move_reports: Mutex::default(),
             has_move_reports: AtomicBool::new(false),
             mailbox: Mutex::default(),

@@ -173,6 +173,7 @@ impl ServerContext<'_> {
         }
         // The deletion of a key that has already expired must not fail the new watch.
         self.execution.expire_keys(&arguments[1..]);
+        self.session.report_watched_keys(self.execution.get_locked_slot().slot, &arguments[1..]);
         let watches = self.session.watches.get_or_insert_default();
         let mut has_new_key = false;
         for key in &arguments[1..] {
@@ -326,7 +327,7 @@ impl ServerContext<'_> {
                 self.attach_slot(slot, transaction.access, &[&transaction.commands, conditions])
                     .await?;
                 if transaction.access != Access::Read {
-                    self.session.admit_unwatched_transaction(slot)?;
+                    self.session.admit_unwatched_transaction(slot, &transaction.commands)?;
                 }
             }
             return Ok(true);

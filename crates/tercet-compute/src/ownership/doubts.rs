@@ -34,7 +34,7 @@ impl Doubts {
     }
 
     #[inline]
-    fn has_doubts(&self, slot: Slot) -> bool {
+    pub fn has_doubts(&self, slot: Slot) -> bool {
         self.has_doubts[usize::from(slot)].load(Relaxed)
     }
 
@@ -58,6 +58,11 @@ impl Doubts {
                 is_transaction,
                 arrival,
             )
+    }
+
+    pub fn contains(&self, request: RequestDigest, arrival: Time) -> bool {
+        self.has_doubts(request.slot)
+            && self.slots[usize::from(request.slot)].lock().contains(request, arrival)
     }
 
     pub fn record_refusal(&self, request: RequestDigest) {

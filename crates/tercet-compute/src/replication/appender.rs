@@ -286,7 +286,11 @@ impl Appender {
     }
 
     pub fn send_notice(&self, notice: &OutgoingNotice) {
-        self.update_state(|state, _| state.writer.send_notice(notice));
+        self.update_state(|state, _| {
+            // The recipient's claim must find the digests of the last watches.
+            state.append_staged_records(&self.staging);
+            state.writer.send_notice(notice);
+        });
     }
 
     pub fn send_event(&self, event: ClaimEvent) {

@@ -2,9 +2,11 @@
 
 use tercet_commands::{CommandError, CommandResult, Refusal};
 use tercet_log::Slot;
+use tercet_pipeline::{WatchedKeys, compute_watch_digest};
 
 use super::SessionState;
 use crate::config::split_address;
+use crate::owned_command::OwnedCommand;
 use crate::replication::read_time;
 
 impl SessionState {
@@ -12,11 +14,44 @@ impl SessionState {
         self.watch_history.record_watched_transaction(self.start_time);
     }
 
-    /// Call with `slot` locked, for a write transaction without WATCH.
-    pub fn admit_unwatched_transaction(&mut self, slot: Slot) -> CommandResult {
-        let (profile, service_start) =
-            (self.client.get_profile(), self.node.slots.get_service_start(slot));
-        self.watch_history.admit_unwatched_transaction(profile, service_start)
+    /// Call with `slot` locked, before its `keys` are added to the connection's watches.
+    pub fn report_watched_keys(&self, slot: Slot, keys: &[&[u8]]) {
+        if !self.client.get_profile().routes_watch_separately {
+            return;
+        }
+        let mut watched_keys = self.client.watched_keys.lock();
+        if self.watches.is_none() {
+            *watched_keys = WatchedKeys::default();
+        }
+        for digest in keys.iter().map(|key| compute_watch_digest(slot, key)) {
+            self.node.ownership.replicator.report_request(digest);
+            watched_keys.record_key(digest, self.start_time);
+        }
+    }
+
+    /// Call with `slot` locked, for the `commands` of a write transaction without WATCH.
+    pub fn admit_unwatched_transaction(
+        &mut self,
+        slot: Slot,
+        commands: &[OwnedCommand],
+    ) -> CommandResult {
+        let (profile, doubts) = (self.client.get_profile(), &self.node.ownership.doubts);
+        let find_watched_key = |command: &OwnedCommand| {
+            let arguments = command.get_arguments();
+            let mut digests =
+                command.spec.get_keys(&arguments).map(|key| compute_watch_digest(slot, key));
+            digests.find(|&digest| doubts.contains(digest, self.arrival.monotonic))
+        };
+        let may_have_watch = profile.routes_watch_separately && doubts.has_doubts(slot);
+        let watched_key =
+            may_have_watch.then(|| commands.iter().find_map(find_watched_key)).flatten();
+        watched_key.inspect(|&digest| doubts.record_refusal(digest));
+        let service_start = self.node.slots.get_service_start(slot);
+        self.watch_history.admit_unwatched_transaction(
+            profile,
+            service_start,
+            watched_key.is_some(),
+        )
     }
 
     /// Call before a command for `slot` becomes an operation, or starts a pipeline with a MOVED.

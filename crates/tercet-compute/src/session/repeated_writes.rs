@@ -35,6 +35,9 @@ pub(crate) async fn run_request_rounds(node: &'static Node) {
                 if client.has_undelivered_writes.load(Relaxed) {
                     undelivered.extend(client.undelivered_writes.lock().list_renewals(now));
                 }
+                if client.activity.has_watches.load(Relaxed) {
+                    undelivered.extend(client.watched_keys.lock().list_renewals(now));
+                }
             }
             undelivered.sort_unstable_by_key(|request| request.slot);
             node.ownership.replicator.start_request_round(&undelivered);
@@ -146,6 +149,15 @@ impl Session {
 
     /// Call when the connection ends, or its input does.
     pub(super) fn abandon_undelivered_writes(&self) {
+        // A library can replace a connection between WATCH and MULTI.
+        if self.client.activity.has_watches.load(Relaxed) {
+            let mut watched_keys = std::mem::take(&mut *self.client.watched_keys.lock());
+            self.worker
+                .node
+                .ownership
+                .doubts
+                .add_writes(&Vec::from_iter(watched_keys.list_renewals(read_time())));
+        }
         if self.client.has_undelivered_writes.load(Relaxed) {
             let (client, now) = (&self.client, read_time());
             let is_blocked = client.block_state.load() == BlockState::Blocked;

@@ -1,14 +1,52 @@
 //! Detects a transaction whose WATCH has presumably stayed on its slot's former owner.
 //!
 //! A library that routes each command separately sends MULTI to EXEC alone after a change of owner.
-//! Only the connection's history distinguishes that from an unconditional transaction. A wrong guess
-//! costs one error for each connection, and its retry executes.
+//! Two things distinguish that from an unconditional transaction: it uses a key that was watched on the
+//! former owner, or its connection has only had watched ones. A wrong guess costs one error, and the retry executes.
+
+use std::collections::VecDeque;
+use std::time::Duration;
 
 use tercet_commands::{CommandResult, make_abort_error};
-use tercet_log::Time;
+use tercet_log::message::RequestDigest;
+use tercet_log::{Slot, Time};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::refusal::make_unretried_error;
 use crate::{ClientProfile, DocumentedError};
+
+/// A client can leave a WATCH open for good, since its UNWATCH may go to any node.
+const MAX_WATCH_AGE: Duration = Duration::from_secs(60);
+const MAX_WATCHED_KEY_COUNT: usize = 1024;
+
+/// Reaches the slot's next owner like [that of a write](crate::RequestHasher). Its highest bits are 01.
+pub fn compute_watch_digest(slot: Slot, key: &[u8]) -> RequestDigest {
+    let value = xxh3_64(&key[..key.len().min(1 << 10)]) >> 2 | 1 << 62;
+    RequestDigest { slot, value: value.to_be_bytes() }
+}
+
+pub(crate) fn is_watch_digest(request: &RequestDigest) -> bool {
+    request.value[0] >> 6 == 1
+}
+
+/// The keys that a connection has watched since its last EXEC.
+#[derive(Default)]
+pub struct WatchedKeys(VecDeque<(RequestDigest, Time)>);
+
+impl WatchedKeys {
+    pub fn record_key(&mut self, digest: RequestDigest, now: Time) {
+        if self.0.len() == MAX_WATCHED_KEY_COUNT {
+            self.0.pop_front();
+        }
+        self.0.push_back((digest, now));
+    }
+
+    /// Call at the start of each round. Returns the digests that the replicas must get again.
+    pub fn list_renewals(&mut self, now: Time) -> impl Iterator<Item = RequestDigest> {
+        self.0.retain(|entry| now < entry.1 + MAX_WATCH_AGE);
+        self.0.iter().map(|entry| entry.0)
+    }
+}
 
 /// Whether a connection's write transactions had a WATCH.
 #[derive(Clone, Copy, Default)]
@@ -29,15 +67,18 @@ impl WatchHistory {
     }
 
     /// Call for a write transaction without WATCH, whose slot the node has served since
-    /// `service_start`. Fails unless it may execute.
+    /// `service_start`. Fails unless it may execute. `has_watched_key` says that the former owner has
+    /// reported one of its keys.
     pub fn admit_unwatched_transaction(
         &mut self,
         profile: &ClientProfile,
         service_start: Time,
+        has_watched_key: bool,
     ) -> CommandResult {
         // A WATCH on another owner follows the client's last EXEC, and precedes this node's service.
         let may_have_lost_watch = profile.routes_watch_separately
-            && matches!(*self, Self::AllWatched { last_exec_time } if service_start > last_exec_time);
+            && (has_watched_key
+                || matches!(*self, Self::AllWatched { last_exec_time } if service_start > last_exec_time));
         *self = if may_have_lost_watch { Self::Unknown } else { Self::SomeUnwatched };
         let reason = "the slot has changed owner, so its WATCH may have been lost. Repeat both";
         match profile.documented_error {

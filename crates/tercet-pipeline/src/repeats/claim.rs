@@ -7,6 +7,7 @@ use tercet_log::{NodeId, QUORUM_SIZE, Slot, Time};
 
 use super::SlotDoubts;
 use super::doubts::make_wildcards;
+use crate::reload::is_watch_digest;
 
 /// The replicas' answers to the fences of one slot.
 #[derive(Default)]
@@ -36,7 +37,7 @@ impl ClaimedRequests {
         }
     }
 
-    /// Restores the earlier `doubts` of `slot`, and returns the former owner's last writes. They are in
+    /// Restores the earlier `doubts` of `slot`, adds its watched keys, and returns the former owner's last writes. They are in
     /// doubt if it has failed. Each committed write has reached one replica of any quorum.
     pub fn finish_claim(
         self,
@@ -50,7 +51,10 @@ impl ClaimedRequests {
             .counts
             .into_iter()
             .flat_map(|(request, count)| std::iter::repeat_n(request, count));
-        requests.chain(wildcards.into_iter().flatten()).collect()
+        // A watch is lost in a handoff too.
+        let (watches, writes): (Vec<_>, Vec<_>) = requests.partition(is_watch_digest);
+        watches.into_iter().for_each(|watch| _ = doubts.add_write(watch, now));
+        writes.into_iter().chain(wildcards.into_iter().flatten()).collect()
     }
 }
 

@@ -69,6 +69,10 @@ impl SlotDoubts {
         self.0.iter().map(move |(&request, doubt)| doubt.to_stored(request, now))
     }
 
+    pub fn contains(&self, request: RequestDigest, arrival: Time) -> bool {
+        self.0.get(&request).is_some_and(|doubt| arrival < doubt.deadline)
+    }
+
     /// A write's arrival decides, because it can wait in the node for longer than a doubt lasts.
     pub fn refuses_write(
         &self,
@@ -77,7 +81,7 @@ impl SlotDoubts {
         arrival: Time,
     ) -> bool {
         let [any_write, any_transaction] = make_wildcards(request.slot);
-        let is_in_doubt = |key| self.0.get(&key).is_some_and(|doubt| arrival < doubt.deadline);
+        let is_in_doubt = |key| self.contains(key, arrival);
         is_in_doubt(request)
             || is_in_doubt(any_write)
             || (is_transaction && is_in_doubt(any_transaction))

@@ -91,11 +91,25 @@ fn transaction_fails_if_its_client_has_reloaded_the_map_since_watch() {
     drain_owner(&cluster, "k");
     cluster.connect().call_until_success(["SET", "k", "new"]);
     let mut new_connection = connect();
-    new_connection.assert_replies("MULTI\nSET k 1\nEXEC", "+OK | +QUEUED");
-    tercet_testkit::expect_known_failure(match new_connection.receive().as_array() {
-        Some(_) => Err("EXEC overwrote a watched key that had changed".into()),
-        None => Ok(()),
+    new_connection.assert_replies("MULTI\nSET {k}other 1\nEXEC", "+OK | +QUEUED | [+OK]");
+    new_connection.assert_replies("MULTI\nSET k 1\nEXEC", "+OK | +QUEUED | -EXECABORT...");
+    new_connection
+        .assert_replies("WATCH k\nMULTI\nSET k 1 GET\nEXEC", "+OK | +OK | +QUEUED | ['new']");
+}
+
+/// redis-rs replaces the connection on which it has followed a redirect to an unknown node.
+#[test]
+fn transaction_fails_if_its_watch_was_on_a_closed_connection() {
+    let cluster = start_single_node();
+    let [mut old_connection, mut new_connection] =
+        [(); 2].map(|()| Client::connect_to_first(&cluster).set_library("redis-rs", "1.8.0"));
+    old_connection.assert_replies("CLIENT SETNAME replaced\nWATCH k", "+OK | +OK");
+    old_connection.close();
+    tercet_testkit::wait_until("the connection is closed", tercet_testkit::DEFAULT_TIMEOUT, || {
+        !new_connection.call("CLIENT LIST").as_str().unwrap().contains("name=replaced")
     });
+    new_connection.assert_replies("MULTI\nINCR k\nEXEC", "+OK | +QUEUED | -UNKNOWNOUTCOME...");
+    new_connection.assert_replies("MULTI\nINCR k\nEXEC", "+OK | +QUEUED | [1]");
 }
 
 /// The earlier WATCH may belong to a transaction whose UNWATCH went to another node.

@@ -354,7 +354,11 @@ impl Session {
         }
         if request.is_transaction() && watches.is_empty() {
             let service_start = cluster.get_slot(slot).service_start;
-            self.watch_history.admit_unwatched_transaction(host.get_profile(), service_start)?;
+            self.watch_history.admit_unwatched_transaction(
+                host.get_profile(),
+                service_start,
+                false,
+            )?;
         }
         if request.command == Command::WatchedTransaction && !watches.contains_key(&slot) {
             cluster.unguarded_transactions.push(*request);
