@@ -96,6 +96,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up"
           runbook: docs/runbook.md#a-replica-does-not-catch-up
+      - alert: TercetCopyBlocked
+        expr: max_over_time(tercet_controller_copy_blocked[1m]) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A storage node that should get slots lacks room or reaches no peer"
+          runbook: docs/runbook.md#a-replica-does-not-catch-up
       - alert: TercetDiskAlmostFull
         expr: (tercet_storage_wal_bytes + tercet_storage_run_bytes) / tercet_storage_disk_capacity_bytes > 0.8
         for: 10m

@@ -54,6 +54,10 @@ pub struct StorageReport {
     pub wal_write_latency: Option<Duration>,
     /// The named readers whose next records the WAL may have.
     pub served_readers: Vec<String>,
+    /// How much more data the disk takes before it counts as full.
+    pub disk_surplus_bytes: Option<u64>,
+    /// No replica in another zone of the slots that the node has or copies has answered its last poll.
+    pub is_isolated: bool,
 }
 
 impl StorageReport {

@@ -77,6 +77,9 @@ pub struct ClusterStatus {
     /// A storage node that starts waits for `tercet recover-replicas`.
     #[serde(default)]
     pub is_recovering_replicas: bool,
+    /// Slots should be copied to another storage node, which lacks room or reaches no peer.
+    #[serde(default)]
+    pub is_copy_blocked: bool,
 }
 
 impl ClusterStatus {

@@ -217,7 +217,7 @@ fn list_storage_nodes(
     list_addresses(label, status.storage_nodes.iter().filter(filter).map(|node| &node.address))
 }
 
-fn list_addresses<'a>(
+pub fn list_addresses<'a>(
     label: &str,
     mut addresses: impl Iterator<Item = &'a String>,
 ) -> Option<String> {

@@ -11,6 +11,7 @@ mod distribution;
 mod handoff;
 mod interim_successors;
 mod latency_statistics;
+mod learners;
 mod liveness;
 mod membership;
 mod partition;

@@ -6,7 +6,9 @@ use std::time::Duration;
 use tercet_log::{NodeId, REPLICA_COUNT, Slot, SlotRange, Time};
 
 use super::Round;
+use super::diagnosis::list_addresses;
 use super::distribution::{Tolerance, balance_ranges, scatter_ranges};
+use super::learners::{Exclusion, LearnerTracker, limit_assignments};
 use super::liveness::{Liveness, is_owner_healthy};
 use super::takeover::TakeoverPlanner;
 use super::timers::ConditionTimers;
@@ -30,7 +32,9 @@ pub struct ReplicaPlanner {
     next_round_time: Time,
     down_nodes: ConditionTimers<NodeId>,
     non_voting_nodes: ConditionTimers<NodeId>,
-    full_nodes: BTreeSet<NodeId>,
+    learners: LearnerTracker,
+    /// The zones in which slots of a leaving node wait for room.
+    full_zones: Vec<String>,
     /// The active nodes when balancing last found nothing to move.
     balanced_nodes: Vec<NodeId>,
     is_strict_balance_requested: bool,
@@ -60,7 +64,12 @@ impl ReplicaPlanner {
         self.unarchived_joins.observe_readers(round);
         self.awaited_readers.clear();
 
-        let (mut departures, mut failed_learners) = (Departures::default(), BTreeSet::new());
+        let old_exclusions = std::mem::take(&mut self.learners.excluded_nodes);
+        let mut failed_learners = self.learners.find_failed_learners(round);
+        if old_exclusions.keys().any(|id| !self.learners.excluded_nodes.contains_key(id)) {
+            self.balanced_nodes.clear();
+        }
+        let mut departures = Departures::default();
         for (&id, node) in &topology.storage_nodes {
             let downtime = node.is_down.then(|| self.down_nodes.observe_key(id, now));
             let is_lost = node.is_superseded || downtime >= Some(config.storage_replacement_delay);
@@ -76,22 +85,16 @@ impl ReplicaPlanner {
             {
                 departures.non_voting_nodes.insert(id);
             }
-            let is_full =
-                round.liveness.get_storage_report(id).is_some_and(|report| report.is_disk_full);
-            if is_full {
-                self.full_nodes.insert(id);
-            } else if self.full_nodes.remove(&id) {
-                self.balanced_nodes.clear();
-            }
-            if is_leaving || is_full || downtime >= Some(LEARNER_DOWN_TIMEOUT) {
+            if is_leaving || downtime >= Some(LEARNER_DOWN_TIMEOUT) {
                 failed_learners.insert(id);
             }
         }
         self.down_nodes.finish_round(now);
         self.non_voting_nodes.finish_round(now);
 
+        self.full_zones.clear();
         if !departures.leaving_nodes.is_empty() {
-            replace_nodes(round, &departures);
+            self.full_zones = replace_nodes(round, &departures, &self.learners);
         }
         if topology.slots.ranges().iter().any(|(_, placement)| placement.replica_change.is_some()) {
             self.balanced_nodes.clear();
@@ -101,6 +104,21 @@ impl ReplicaPlanner {
         } else if self.is_balance_pending(topology) {
             self.balance_zones(round);
         }
+    }
+
+    /// Says why slots are not copied to the nodes that should get them.
+    pub fn list_problems(&self, topology: &Topology) -> Vec<String> {
+        let nodes =
+            self.learners.excluded_nodes.iter().filter(|(_, cause)| **cause == Exclusion::Isolated);
+        let addresses = nodes.filter_map(|(id, _)| Some(&topology.storage_nodes.get(id)?.address));
+        let problems = [
+            list_addresses(
+                "Zones without room for the slots of a leaving storage node",
+                self.full_zones.iter(),
+            ),
+            list_addresses("Storage nodes that reach no peer to copy from", addresses),
+        ];
+        problems.into_iter().flatten().collect()
     }
 
     /// Balances one zone at a time, because a slot has at most one replica change.
@@ -120,8 +138,8 @@ impl ReplicaPlanner {
         for zone_index in zone_indexes {
             let ranges =
                 round.topology.slots.project(|placement| Some(placement.replicas[zone_index]));
-            let recipients = compute_candidate_loads(round, zone_index);
-            // Full nodes give slots away, and get none.
+            let recipients = compute_candidate_loads(round, zone_index, &self.learners);
+            // Excluded nodes give slots away, and get none.
             let nodes = ranges.iter().map(|&(_, node)| node).chain(recipients.keys().copied());
             let mut transfers = balance_ranges(&ranges, nodes, &SlotWeights::default(), tolerance);
             transfers.retain(|(_, node)| recipients.contains_key(node));
@@ -139,13 +157,17 @@ fn find_active_nodes(topology: &Topology) -> Vec<NodeId> {
 }
 
 /// The nodes of a zone that can be learners, with their slot counts after the pending changes.
-fn compute_candidate_loads(round: &Round, zone_index: usize) -> BTreeMap<NodeId, f64> {
+fn compute_candidate_loads(
+    round: &Round,
+    zone_index: usize,
+    learners: &LearnerTracker,
+) -> BTreeMap<NodeId, f64> {
     let zone = round.topology.get_storage_zones().expect("the cluster is bootstrapped")[zone_index];
     let mut loads = BTreeMap::new();
     for (&id, node) in &round.topology.storage_nodes {
-        let has_space =
-            round.liveness.get_storage_report(id).is_some_and(|report| !report.is_disk_full);
-        if node.zone == zone && node.is_active() && has_space {
+        let is_usable = round.liveness.get_storage_report(id).is_some()
+            && !learners.excluded_nodes.contains_key(&id);
+        if node.zone == zone && node.is_active() && is_usable {
             loads.insert(id, 0.0);
         }
     }
@@ -188,15 +210,28 @@ impl Departures {
     }
 }
 
-fn replace_nodes(round: &mut Round, departures: &Departures) {
-    for zone_index in 0..REPLICA_COUNT {
+/// Returns the zones that lack room.
+fn replace_nodes(
+    round: &mut Round,
+    departures: &Departures,
+    learners: &LearnerTracker,
+) -> Vec<String> {
+    let (topology, mut full_zones) = (round.topology, Vec::new());
+    let zones = topology.get_storage_zones().expect("the cluster is bootstrapped");
+    for (zone_index, zone) in zones.into_iter().enumerate() {
         let ranges = round.topology.slots.project(|placement| {
             departures.select_replica(round.topology, placement).filter(|&node| {
                 node == placement.replicas[zone_index] && placement.replica_change.is_none()
             })
         });
         if !ranges.is_empty() {
-            let candidates = compute_candidate_loads(round, zone_index);
+            let candidates = compute_candidate_loads(round, zone_index, learners);
+            let lacks_room = |(id, cause)| {
+                cause == &Exclusion::NoRoom && topology.storage_nodes[id].zone == zone
+            };
+            if candidates.is_empty() && learners.excluded_nodes.iter().any(lacks_room) {
+                full_zones.push(zone.to_owned());
+            }
             start_changes(
                 round,
                 zone_index,
@@ -204,6 +239,7 @@ fn replace_nodes(round: &mut Round, departures: &Departures) {
             );
         }
     }
+    full_zones
 }
 
 fn start_changes(
@@ -211,7 +247,7 @@ fn start_changes(
     zone_index: usize,
     assignments: impl IntoIterator<Item = (SlotRange, NodeId)>,
 ) {
-    for (range, learner) in assignments {
+    for (range, learner) in limit_assignments(round, assignments) {
         for (range, placement) in round.topology.slots.iter_range(range) {
             let removed = placement.replicas[zone_index];
             round.push_command(LeaderCommand::StartReplicaChange { range, removed, learner });

@@ -77,6 +77,9 @@ impl Planner {
                            `tercet recover-replicas`.";
             status.problems.push(problem.to_owned());
         }
+        let copy_problems = self.replicas.list_problems(topology);
+        status.is_copy_blocked = !copy_problems.is_empty();
+        status.problems.extend(copy_problems);
         let disconnected_nodes = topology.compute_nodes.iter().filter(|&(&id, _)| {
             let health = liveness.get_compute_health(id);
             health.is_renewing() && !health.is_connected

@@ -36,6 +36,9 @@ pub struct MockNode {
     pub stale_slot_count: u32,
     pub proven_slot_count: u32,
     pub is_disk_full: bool,
+    pub disk_used_bytes: u64,
+    pub disk_surplus_bytes: Option<u64>,
+    pub is_isolated: bool,
     pub served_readers: Vec<String>,
     /// The disk is too slow for a claim, but is not reported as stalled.
     pub withholds_promises: bool,
@@ -463,6 +466,9 @@ impl MockCluster {
                         stale_slot_count: self.nodes[&id].stale_slot_count,
                         proven_slot_count: self.nodes[&id].proven_slot_count,
                         is_disk_full: self.nodes[&id].is_disk_full,
+                        disk_used_bytes: self.nodes[&id].disk_used_bytes,
+                        disk_surplus_bytes: self.nodes[&id].disk_surplus_bytes,
+                        is_isolated: self.nodes[&id].is_isolated,
                         served_readers: self.nodes[&id].served_readers.clone(),
                         mark: self.nodes[&id].mark,
                         ..report

@@ -332,3 +332,75 @@ fn third_drain_does_not_wait_for_a_reader_whose_log_is_gone() {
         assert_eq!(cluster.count_slots(old_node), 0);
     }
 }
+
+#[test]
+fn learner_that_reaches_no_peer_does_not_block_other_zones() {
+    let mut cluster = MockCluster::start(3, 3);
+    let [isolated, others @ ..] = ZONES.map(|zone| cluster.add_storage_node(zone));
+    let node = cluster.get_node_mut(isolated);
+    (node.is_stalled, node.is_isolated) = (true, true);
+    cluster.run_for(18 * SECOND);
+    assert_eq!(others.map(|node| cluster.count_slots(node)), [SLOT_COUNT / 2; 2]);
+    let (status, address) = (cluster.get_status(), &cluster.nodes[&isolated].address);
+    assert_eq!(
+        status.problems,
+        [format!("Storage nodes that reach no peer to copy from: {address}.")]
+    );
+    assert!(status.is_copy_blocked);
+
+    let node = cluster.get_node_mut(isolated);
+    (node.is_stalled, node.is_isolated) = (false, false);
+    cluster.run_for(15 * SECOND);
+    assert_eq!(cluster.count_slots(isolated), SLOT_COUNT / 2);
+    assert_eq!(cluster.get_status().condition, "healthy");
+}
+
+/// Runs for a minute in which each slot takes 1,000 bytes, also while it is copied.
+fn run_with_capacity(cluster: &mut MockCluster, capacity_slot_count: usize) {
+    for _ in 0..600 {
+        let topology = cluster.get_topology();
+        for &id in topology.storage_nodes.keys() {
+            let ranges = topology.slots.ranges().iter().filter(|(_, next)| next.is_hosted_by(id));
+            let slot_count: usize = ranges.map(|(range, _)| range.slot_count()).sum();
+            assert!(slot_count <= capacity_slot_count, "node {id} has {slot_count} slots");
+            let node = cluster.get_node_mut(id);
+            node.disk_used_bytes = 1000 * slot_count as u64;
+            node.disk_surplus_bytes = Some(1000 * (capacity_slot_count - slot_count) as u64);
+        }
+        cluster.run_for(SECOND / 10);
+    }
+}
+
+#[test]
+fn learner_gets_only_the_slots_that_fit() {
+    let mut cluster = MockCluster::start(3, 6);
+    let (lost, survivor) =
+        (cluster.get_placement(0).replicas[2], cluster.get_placement(16_000).replicas[2]);
+    run_with_capacity(&mut cluster, 13_000);
+    cluster.get_node_mut(lost).state = ProcessState::Killed;
+    (0..3).for_each(|_| run_with_capacity(&mut cluster, 13_000));
+    assert!((12_300..12_700).contains(&cluster.count_slots(survivor)));
+    let status = cluster.get_status();
+    let expected = "Zones without room for the slots of a leaving storage node: c.".to_owned();
+    assert!(status.problems.contains(&expected) && status.is_copy_blocked, "{status:?}");
+    assert_eq!(status.slot_counts.in_replica_change, 0);
+
+    run_with_capacity(&mut cluster, 18_000);
+    assert_eq!(cluster.count_slots(survivor), SLOT_COUNT);
+    assert!(!cluster.get_status().is_copy_blocked);
+}
+
+/// Its slots were larger than estimated, or it runs an earlier release.
+#[test]
+fn learner_that_has_filled_its_disk_is_retried_with_growing_delays() {
+    let mut cluster = MockCluster::start(3, 3);
+    let learner = cluster.wipe_storage_node(cluster.get_placement(0).replicas[0]);
+    cluster.get_node_mut(learner).is_stalled = true;
+    let is_copying = |cluster: &MockCluster| cluster.get_placement(0).replica_change.is_some();
+    for expected_seconds in [0, 9, 36, 120] {
+        assert_eq!(cluster.run_until(is_copying).as_secs(), expected_seconds);
+        cluster.get_node_mut(learner).is_disk_full = true;
+        cluster.run_until(|cluster| !is_copying(cluster));
+        cluster.get_node_mut(learner).is_disk_full = false;
+    }
+}

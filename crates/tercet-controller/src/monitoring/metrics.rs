@@ -92,6 +92,11 @@ fn encode_status(status: &ClusterStatus, encoder: &mut DescriptorEncoder) -> fmt
             status.is_recovering_replicas.into(),
         ),
         (
+            "copy_blocked",
+            "1 while a storage node that should get slots lacks room or reaches no peer",
+            status.is_copy_blocked.into(),
+        ),
+        (
             "cold_large_keys",
             "Large keys that successors have yet to load",
             status.cold_large_key_count,

@@ -359,6 +359,10 @@ impl<F: FileSystem> StorageNode<F> {
             learner_ready: status.replica.ready_learner_slots,
             proven_slot_count: status.replica.proven_slot_count,
             has_blocked_io: false,
+            disk_surplus_bytes: Some(
+                status.disk_capacity_bytes.saturating_sub(status.disk_used_bytes),
+            ),
+            is_isolated: false,
             is_disk_unconfirmed,
             boot_id: None,
             wal_write_latency: None,

@@ -79,11 +79,11 @@ pub(super) async fn watch_peers(server: Arc<Server>) {
     loop {
         sleep(PEER_POLL_INTERVAL).await;
         let (topology, id) = (server.controller.get_topology(), server.node.id());
-        let replica_sets = topology.slots.ranges().iter().map(|(_, placement)| placement.replicas);
-        let peers: BTreeSet<NodeId> = replica_sets
-            .filter(|set| set.contains(&id))
-            .flatten()
-            .filter(|&peer| peer != id)
+        let placements = topology.slots.ranges().iter().map(|(_, placement)| placement);
+        let peers: BTreeSet<NodeId> = placements
+            .filter(|placement| placement.is_hosted_by(id))
+            .flat_map(|placement| placement.replicas)
+            .filter(|peer| topology.storage_nodes[peer].zone != server.config.node.zone)
             .collect();
         connections.retain(|peer, _| peers.contains(peer));
         server.peer_links.lock().retain(|peer, _| peers.contains(peer));

@@ -85,6 +85,7 @@ pub(super) async fn send_reports(server: Arc<Server>) {
         }
         let report = StorageReport {
             has_blocked_io: server.disk.has_blocked_io(),
+            is_isolated: server.contacts.lock().is_isolated,
             wal_write_latency: wal_writes.get_median(),
             boot_id: server.boot_id,
             served_readers: server.node.list_served_readers(clock::read_wall_clock_ms()),
