@@ -45,3 +45,14 @@ Model-run, with a development build on a machine with a load average of about 50
 The log and the disks get no further byte. The first row is an upper bound, since the two profiles differ in other ways too.
 In three crashes during a commit, each busy redis-py client with distinct writes got 2 or 3 errors in all.
 
+
+Eight redis-py clients of each kind wrote every 5 ms through one crash, three times with each build, alternately.
+
+| | Windows | Digests |
+|---|---|---|
+| Longest gap of single writes, s | 2.7 to 2.8 | 1.1 to 2.0 |
+| The same for transactions | 5.7 to 5.8 | 0.3 to 0.6 for six of eight clients, and 3.0 to 4.5 for two |
+| Errors for each client | 53 to 510 | 0 or 1 |
+
+In the seeded test, seeds 200 to 1,999 failed in six of 62 tests, each of which stops at its first failure. The causes are a gap of over a second, writes that two nodes forwarded in turn, and slots that
+returned during redirects. The last two kinds are pinned as known issues.

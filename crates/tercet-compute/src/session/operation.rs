@@ -212,6 +212,7 @@ async fn run_command(
             }
             Wakeup::Retry => *command = blocked.get_command().clone(),
         }
+        state.client.undelivered_writes.lock().remove_last_write();
         state.finish_wait(WaitReason::Data)?;
         previous_block = Some(blocked);
         state.arrival = read_clocks();

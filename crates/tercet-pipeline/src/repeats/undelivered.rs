@@ -43,6 +43,12 @@ impl UndeliveredWrites {
         self.current_count += 1;
     }
 
+    /// Call if the last write has blocked, and has stopped waiting without an effect or a reply.
+    pub fn remove_last_write(&mut self) {
+        self.writes.pop_back();
+        self.current_count = self.current_count.saturating_sub(1);
+    }
+
     /// Call at the end of each turn. `is_idle` says that every request's reply has been sent. Otherwise
     /// `pending_count` is the number of requests that await a commit, if all earlier replies have been sent.
     #[inline]

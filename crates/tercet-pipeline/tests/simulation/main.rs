@@ -348,3 +348,21 @@ fn write_to_a_silent_node_is_not_repeated_after_a_timeout() {
         assert!(coverage.contains("write in doubt"));
     }
 }
+
+/// The slot moves again while the write is forwarded, and one of the two forwarding nodes fails.
+#[test]
+fn known_issue_write_through_two_tunnels_is_repeated() {
+    for (library, faults, seed) in [(UNKNOWN, CRASHES, 722), (REDIS_RB_4, PAUSES, 1756)] {
+        let violation = Scenario::new(library, faults).expect_violation_in(seed..seed + 1);
+        assert!(matches!(violation, Violation::Repeated(_)), "{violation:?}");
+    }
+}
+
+/// The library follows each redirect at once, and a second one puts a request behind a later one.
+#[test]
+fn known_issue_slot_that_returns_reorders_redirected_requests() {
+    for (library, faults, seed) in [(UNNAMED_IOREDIS, CRASHES, 461), (LETTUCE_6, RESTARTS, 1974)] {
+        let violation = Scenario::new(library, faults).expect_violation_in(seed..seed + 1);
+        assert!(matches!(violation, Violation::Reordered(_)), "{violation:?}");
+    }
+}

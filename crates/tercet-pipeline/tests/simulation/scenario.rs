@@ -197,7 +197,12 @@ impl Scenario {
 
     #[track_caller]
     pub fn expect_violation(self) -> Violation {
-        let violation = self.find_violation(0..5000, &mut Coverage::new());
+        self.expect_violation_in(0..5000)
+    }
+
+    #[track_caller]
+    pub fn expect_violation_in(self, seeds: Range<u64>) -> Violation {
+        let violation = self.find_violation(seeds, &mut Coverage::new());
         violation.unwrap_or_else(|| panic!("{} has no violation", self.describe())).1
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, wait_until};
 
 use crate::forwarding::connect_as;
-use crate::support::{Client, drain_owner};
+use crate::support::{Client, drain_owner, start_single_node};
 
 const REFUSAL: &str = "in which an equal write may have taken effect";
 
@@ -133,4 +133,15 @@ fn write_that_precedes_exec_without_multi_is_refused_after_a_failure() {
     kill_owner(&cluster);
     connect_redis_py(&cluster, "a")
         .assert_replies("INCR a\nEXEC XX a", "-UNKNOWNOUTCOME... | -ERR EXEC without MULTI");
+}
+
+#[test]
+fn blocked_command_of_a_killed_client_is_not_in_doubt() {
+    let cluster = start_single_node();
+    let [mut blocked_client, mut client] = [(); 2].map(|()| connect_redis_py(&cluster, "a"));
+    blocked_client.send("BLPOP a 0");
+    client.wait_for_reply("INFO clients", "blocked_clients:1");
+    assert!(client.call("CLIENT KILL TYPE normal").as_integer() >= Some(1));
+    client.wait_for_reply("INFO clients", "connected_clients:1\\r");
+    client.assert_replies("LPUSH a x\nBLPOP a 0", "1 | ['a', 'x']");
 }
