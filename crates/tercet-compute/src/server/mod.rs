@@ -114,6 +114,10 @@ pub(crate) fn apply_file_limit(config: &mut ComputeConfig) {
     }
 }
 
+/// Further replies wait in the node's buffers, which have a budget. The kernel would take 4 MiB for each
+/// client that does not read, and charge that to the node's cgroup.
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
+
 fn bind_socket(address: &str) -> anyhow::Result<std::net::TcpListener> {
     let socket = std::net::TcpListener::bind(address)
         .with_context(|| format!("cannot listen on {address}"))?;
@@ -122,6 +126,7 @@ fn bind_socket(address: &str) -> anyhow::Result<std::net::TcpListener> {
     options.listen(LISTEN_BACKLOG)?;
     // Accepted sockets inherit these options.
     options.set_tcp_nodelay(true)?;
+    options.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
     setsockopt(&socket, ReceiveTimestampns, &true)?;
     Ok(socket)

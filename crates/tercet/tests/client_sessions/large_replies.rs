@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tercet_testkit::Cluster;
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
 
 use crate::forwarding::connect_as_jedis;
 use crate::support::{Client, start_single_node};
@@ -45,4 +45,28 @@ fn forwarded_client_that_stops_reading_does_not_lock_the_slot() {
         std::thread::sleep(Duration::from_millis(100));
         owner.assert_replies("LLEN b", "9000");
     }
+}
+
+#[test]
+fn client_that_does_not_read_fills_little_of_the_kernel_memory() {
+    let cluster = start_single_node();
+    let [mut client, mut stalled_client] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    client.assert_replies("SETRANGE k 19999999 x", "20000000");
+    stalled_client.send("GET k");
+    let address = &cluster.node(cluster.find_nodes(Role::Compute)[0]).address;
+    let port = address.parse::<std::net::SocketAddr>().unwrap().port();
+    let read_queued_bytes = || {
+        let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        let parse_socket = |line: &str| {
+            let columns = Vec::from_iter(line.split_whitespace());
+            columns[1].strip_suffix(&format!(":{port:04X}"))?;
+            usize::from_str_radix(columns[4].split_once(':')?.0, 16).ok()
+        };
+        sockets.lines().filter_map(parse_socket).max().unwrap_or(0)
+    };
+    wait_until("the reply", DEFAULT_TIMEOUT, || read_queued_bytes() > 50_000);
+    std::thread::sleep(Duration::from_millis(200));
+    let queued_bytes = read_queued_bytes();
+    assert!(queued_bytes < 500_000, "the socket holds {queued_bytes} bytes");
+    assert_eq!(stalled_client.receive().as_bytes().map(<[u8]>::len), Some(20_000_000));
 }
