@@ -5,9 +5,10 @@ use tercet_data::stream::MAX_DELTA_ID_COUNT;
 use tercet_data::{KeySize, SlotTable, ValueView};
 use tercet_resp::parse_integer;
 
-use crate::cost::{Extent, count_trimmed_entries, find_count, has_keyword};
+use crate::cost::{Extent, find_count, has_keyword};
 use crate::handlers::sorted_set::range::{RangeKind, count_range_members};
 use crate::handlers::stream::read::measure_reads;
+use crate::handlers::stream::trim::estimate_deletion_count;
 use crate::working_memory::{EFFECT_COPY_COUNT, ELEMENT_OVERHEAD_BYTES, STORED_COPY_COUNT};
 use crate::{AclCategories, CommandSpec, MAX_COLLECTION_KEY_BYTES};
 
@@ -121,11 +122,10 @@ impl CommandSpec {
                     charge_changes(count, name_bytes) + charge_changes(read.new_count, 0)
                 })
                 .sum(),
-            ("xadd" | "xtrim", _) if has_reference_policy(arguments) => {
-                sizes.next().map_or(0, |size| {
-                    charge_changes(count_trimmed_entries(size, arguments), name_bytes)
-                })
-            }
+            ("xadd" | "xtrim", _) => sizes.next().map_or(0, |size| {
+                let ValueView::Stream(stream) = size.value else { return 0 };
+                charge_changes(estimate_deletion_count(stream, arguments), name_bytes)
+            }),
             _ => 0,
         };
         // A hash without a live field is deleted with one effect.
@@ -152,9 +152,9 @@ impl CommandSpec {
         let has_references = matches!(self.name, "xadd" | "xtrim" | "xdelex" | "xackdel")
             && has_keyword(&arguments[2..], "delref");
         let size = has_references.then(|| table.measure_key(arguments[1], now_ms)).flatten();
-        let Some(size @ KeySize { value: ValueView::Stream(stream), .. }) = size else { return 0 };
+        let Some(KeySize { value: ValueView::Stream(stream), .. }) = size else { return 0 };
         let count = match self.extent {
-            Extent::StreamTrim => count_trimmed_entries(size, arguments),
+            Extent::StreamTrim => estimate_deletion_count(stream, arguments),
             _ => arguments.len(),
         };
         (stream.get_groups().iter())
@@ -166,11 +166,6 @@ impl CommandSpec {
             })
             .sum()
     }
-}
-
-/// Whether a trim deletes its entries one by one.
-pub(crate) fn has_reference_policy(arguments: &[&[u8]]) -> bool {
-    has_keyword(&arguments[2..], "acked") || has_keyword(&arguments[2..], "delref")
 }
 
 /// The length of a typical field name.

@@ -7,7 +7,6 @@ use tercet_data::{End, KeySize, MAX_STRING_BYTES, SlotTable, ValueView};
 use tercet_resp::parse_integer;
 
 use crate::arguments::resolve_index_range;
-use crate::changes::has_reference_policy;
 use crate::handlers::json::cost::JsonExtent;
 use crate::handlers::sorted_set::range::{RangeKind, count_range_members};
 use crate::handlers::standby;
@@ -259,8 +258,6 @@ impl<'a> Estimate<'a> {
                         + read.scanned_count * READ_ELEMENT_COST
                 })
                 .sum(),
-            // Such a trim examines the entries one by one, and can spare any number of them.
-            Extent::StreamTrim if has_reference_policy(arguments) => self.charge_each_key(|_| ALL),
             Extent::StreamTrim => {
                 self.charge_each_key(|size| count_trimmed_entries(size, arguments))
             }
@@ -428,7 +425,11 @@ pub(crate) fn find_count(options: &[&[u8]], default: usize) -> usize {
     find_operand(options, "count").unwrap_or(default)
 }
 
-pub(crate) fn count_trimmed_entries(size: KeySize, arguments: &[&[u8]]) -> usize {
+fn count_trimmed_entries(size: KeySize, arguments: &[&[u8]]) -> usize {
+    // These examine the entries one by one, and can spare any number of them.
+    if has_keyword(&arguments[2..], "acked") || has_keyword(&arguments[2..], "delref") {
+        return ALL;
+    }
     let count_entries = |index: usize| match &arguments[index..] {
         [keyword, ..] if !is_keyword(keyword, "maxlen") && !is_keyword(keyword, "minid") => 0,
         // Without LIMIT, this drops at most 100 chunks.
@@ -438,11 +439,7 @@ pub(crate) fn count_trimmed_entries(size: KeySize, arguments: &[&[u8]]) -> usize
         }
         _ => ALL,
     };
-    (2..arguments.len())
-        .map(count_entries)
-        .find(|&count| count > 0)
-        .unwrap_or(0)
-        .min(size.element_count)
+    (2..arguments.len()).map(count_entries).find(|&count| count > 0).unwrap_or(0)
 }
 
 /// How many members SINTERCARD or ZINTERCARD may look up in `key_count` keys. Whether it reaches its

@@ -122,6 +122,11 @@ impl Stream {
         (chunk_count * MAX_CHUNK_ENTRY_COUNT).min(self.length)
     }
 
+    /// Like [`Self::estimate_count_after`], for the entries before `id`.
+    pub fn estimate_count_before(&self, id: StreamId) -> usize {
+        ((self.find_chunk_index(id) + 1) * MAX_CHUNK_ENTRY_COUNT).min(self.length)
+    }
+
     /// Returns the entry count and last ID of each chunk: the units of approximate trimming.
     pub fn iter_chunk_bounds(&self) -> impl Iterator<Item = (usize, StreamId)> {
         self.iter_chunks().map(|chunk| (chunk.length, chunk.last_appended_id))

@@ -7,7 +7,7 @@ pub(crate) mod info;
 pub(crate) mod pending;
 pub(crate) mod read;
 pub(crate) mod references;
-mod trim;
+pub(crate) mod trim;
 
 use tercet_data::End;
 use tercet_data::stream::{

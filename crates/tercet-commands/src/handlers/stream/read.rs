@@ -14,6 +14,8 @@ use crate::{CommandError, CommandResult, Context};
 
 /// A blocked reader with `CLAIM` looks for entries that were delivered meanwhile at most this often.
 const MIN_CLAIM_INTERVAL_MS: u64 = 100;
+/// With this many idle entries, `CLAIM` is charged for all pending ones.
+const MAX_MEASURED_IDLE_COUNT: usize = 1024;
 
 #[derive(Default)]
 struct ReadRequest<'a> {
@@ -314,15 +316,20 @@ pub(crate) fn measure_reads<'t>(
         let size = table.measure_key(key, now_ms)?;
         let ValueView::Stream(stream) = size.value else { return None };
         let group = request.reader.and_then(|(group, _)| stream.get_groups().get(group));
-        let pending_count = group.map_or(0, |group| group.pending_entries.len());
-        let has_idle_entry =
-            group.is_some_and(|group| request.iter_idle_ids(group, now_ms).next().is_some());
-        let scanned_count = if has_idle_entry { pending_count } else { 0 };
+        let scanned_count = group.map_or(0, |group| {
+            match request.iter_idle_ids(group, now_ms).take(MAX_MEASURED_IDLE_COUNT).count() {
+                MAX_MEASURED_IDLE_COUNT => group.pending_entries.len(),
+                count => count,
+            }
+        });
         let (new_count, pending_count) = match (id, group) {
             (b">", Some(group)) => {
                 (stream.estimate_count_after(group.position.last_delivered_id), scanned_count)
             }
-            (_, Some(_)) => (0, pending_count),
+            (_, Some(group)) => {
+                let consumer = request.reader.and_then(|(_, name)| group.consumers.get(name));
+                (0, consumer.map_or(0, |consumer| consumer.pending_ids.len()))
+            }
             (b"$" | b"+", None) => (1, 0),
             (_, None) => (parse_id(id).map_or(0, |id| stream.estimate_count_after(id)), 0),
         };

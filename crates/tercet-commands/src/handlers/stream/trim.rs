@@ -3,6 +3,7 @@
 use tercet_data::stream::{MAX_CHUNK_ENTRY_COUNT, Stream, StreamDelta, StreamId};
 
 use super::apply_delta;
+use super::deduplication::MessageOption;
 use super::id::parse_id;
 use super::references::{Deletion, ReferencePolicy};
 use crate::arguments::{Keyword, Options, parse_integer};
@@ -106,6 +107,14 @@ impl TrimOptions {
         removable_count
     }
 
+    fn get_deletion_limit(&self) -> usize {
+        match self.limit {
+            None if self.is_approximate => DEFAULT_LIMIT,
+            None | Some(0) => usize::MAX,
+            Some(limit) => limit,
+        }
+    }
+
     /// Deletes entries one by one, since `policy` can spare any of them. Returns their number.
     fn delete_entries(
         &self,
@@ -114,10 +123,10 @@ impl TrimOptions {
         threshold: Threshold,
         policy: ReferencePolicy,
     ) -> CommandResult<usize> {
-        let limit = self.limit.unwrap_or(if self.is_approximate { DEFAULT_LIMIT } else { 0 });
+        let limit = self.get_deletion_limit();
         let (mut next_id, mut count) = (Some(StreamId::MIN), 0);
         let old_metadata = context.transaction.get_stream(key)?.map(Stream::get_metadata);
-        while (limit == 0 || count < limit)
+        while count < limit
             && let Some(stream) = context.transaction.get_stream(key)?
             && let Some(id) = next_id.and_then(|id| Some(stream.iter_from(id).next()?.id))
             && match threshold {
@@ -157,4 +166,21 @@ impl TrimOptions {
         }
         Ok(count)
     }
+}
+
+/// Returns an upper bound of the entries that XADD or XTRIM deletes one by one.
+pub(crate) fn estimate_deletion_count(stream: &Stream, arguments: &[&[u8]]) -> usize {
+    let (mut trim, mut options, mut message) =
+        (TrimOptions::default(), Options::new(&arguments[2..]), None);
+    while trim.parse_option(&mut options) == Ok(true)
+        || options.take_flag("NOMKSTREAM")
+        || MessageOption::parse_into(&mut message, &mut options) == Ok(true)
+    {}
+    // XADD adds an entry first.
+    let count = 1 + match (trim.threshold, trim.policy.unwrap_or_default()) {
+        (None, _) | (_, ReferencePolicy::Keep) => return 0,
+        (Some(Threshold::MaxLength(length)), _) => stream.len().saturating_sub(length),
+        (Some(Threshold::MinId(id)), _) => stream.estimate_count_before(id),
+    };
+    count.min(trim.get_deletion_limit())
 }
