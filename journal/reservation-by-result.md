@@ -23,7 +23,10 @@ Before the change, 108 of its cases failed, by up to 1.3 GB.
 - The first estimates, from reading the handlers, failed 17 of the test's cases. They omitted `BITFIELD`, moves between lists, the index of field deadlines, and the names of expired fields.
 - Charging a JSON delta's key like its other bytes asked for ten times the keys' size, of which three are needed.
 - A reservation that doubles refused a command that needed 276 MB of 500.
+- Charging a trim by `MINID` or a consumer's history for the whole stream or group would have evicted the cache for routine commands.
 
 ## Remains
 
 The length of expired fields' names is a sample. A compiled regular expression is not reserved, and a command has at most 16 of about 3 MiB.
+
+Reservations and connections' buffers come out of `--total-memory`, so resident memory can still exceed 110% of `--max-memory`. Keeping them within that would refuse commands that fit the machine, and was not built.
