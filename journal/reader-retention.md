@@ -14,7 +14,12 @@ The options below were compared by reasoning; only the last was built.
 The planner remembers each node's last report, so a partition does not release the replica before `--storage-replacement-delay`.
 Readers report every second instead of every ten while a replica moves, so a running one delays the move by a few seconds.
 
+## After a change of the leader
+
+The first version guessed twice, and both guesses were wrong. It took every replica for a new one, so a stopped reader delayed every planned move. And it assumed that a node that was down served no reader, which gave a gap.
+The leader now stores the joins that a reader has not passed in the replicated map, before the switches of the same round, and a node that has not reported may serve any reader.
+Storage nodes could report their own joins instead, but would forget them in a restart.
+
 ## What remains
 
-- A new leader does not know which replicas joined lately, so it treats all as new. With a stopped reader, every planned move then waits. The status and `tercet drain` name the reader.
 - The kept replica is the only copy of those records. It lacks them if it was itself rebuilt from a snapshot, which the planner does not know.

@@ -171,6 +171,28 @@ async fn archive_until_signal(
     }
 }
 
+async fn register_position(
+    source: &Source,
+    location: &Location,
+    location_id: u64,
+) -> NamedPosition {
+    // The previous release had no location ID. Its name would delay the moves of replicas for a day.
+    let [name, former_name] = [location_id, 0].map(|seed| {
+        let hash = xxh3_64_with_seed(location.name.as_bytes(), seed);
+        format!("{}{hash:016x}", ReaderPosition::BACKUP_NAME_PREFIX)
+    });
+    let position = NamedPosition::register(source, &name).await;
+    let names = ReaderPosition::list_by_name(&source.controller.get_topology());
+    if name != former_name
+        && names.contains_key(&name)
+        && names.contains_key(&former_name)
+        && let Err(error) = NamedPosition::remove_name(&source.controller, &former_name).await
+    {
+        tracing::warn!("{error:#}; it expires within a day");
+    }
+    position
+}
+
 /// Returns the last increment, which starts after `is_stopping` has become true.
 async fn archive_continuously(
     args: &BackupArgs,
@@ -182,9 +204,7 @@ async fn archive_continuously(
     let (state_sender, snapshot_state) = watch::channel(SnapshotState::Running);
     let mut first = BackupWriter::create(args, source.clone(), location, progress.clone()).await?;
     let schedule = &Schedule::start(source.controller.clone());
-    let hash = xxh3_64_with_seed(location.name.as_bytes(), first.get_location_id().into());
-    let position_name = format!("{}{hash:016x}", ReaderPosition::BACKUP_NAME_PREFIX);
-    let position = &NamedPosition::register(source, &position_name).await;
+    let position = &register_position(source, location, first.get_location_id().into()).await;
     position.set_advance_interval(args.archive_interval);
     let first_name = first.name.clone();
     let create_first = async {

@@ -101,8 +101,11 @@ impl ReplicaPlanner {
             cancel_changes(round, &departures, &failed_learners);
             self.awaited_readers =
                 switch_replicas(round, takeovers, &departures, &mut self.unarchived_joins);
-        } else if self.is_balance_pending(topology) {
-            self.balance_zones(round);
+        } else {
+            self.unarchived_joins.store_joins(round);
+            if self.is_balance_pending(topology) {
+                self.balance_zones(round);
+            }
         }
     }
 
@@ -283,7 +286,7 @@ fn switch_replicas(
     departures: &Departures,
     joins: &mut UnarchivedJoins,
 ) -> BTreeSet<String> {
-    let mut awaited_readers = BTreeSet::new();
+    let (mut awaited_readers, mut switches) = (BTreeSet::new(), Vec::new());
     let Round { now, topology, liveness, .. } = *round;
     let mut quota = MAX_SWITCHING_SLOT_COUNT;
     for (range, placement) in topology.slots.ranges() {
@@ -316,7 +319,7 @@ fn switch_replicas(
                 let removed = change.removed;
                 if !departures.lost_nodes.contains(&removed) {
                     let is_down = topology.storage_nodes[&removed].is_down;
-                    let readers = joins.list_dependent_readers(range, placement, removed, is_down);
+                    let readers = joins.list_dependent_readers(range, placement, removed);
                     if !readers.is_empty()
                         || !is_down && joins.is_needed_by_backup(range, placement, removed)
                     {
@@ -329,9 +332,11 @@ fn switch_replicas(
                 quota = quota.saturating_sub(get_switch_cost(range));
                 let epoch = placement.assigned_owner.epoch;
                 joins.record_join(range, learner, now);
-                round.push_command(LeaderCommand::SwitchReplica { range, epoch, learner });
+                switches.push(LeaderCommand::SwitchReplica { range, epoch, learner });
             }
         }
     }
+    joins.store_joins(round);
+    switches.into_iter().for_each(|switch| round.push_command(switch));
     awaited_readers
 }

@@ -3,17 +3,22 @@
 //!
 //! A new replica can start from a snapshot, and then lacks the log before it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::{Buf, BufMut, Bytes};
 use tercet_log::{NodeId, SlotRange, Time};
 
 use super::Round;
 use crate::{BackupReports, Placement, ReaderProgress};
 
+/// The joins that a named reader has not passed, for the next leader. Each is a node and the first and last slot.
+const JOINS_KEY: &str = "cluster/replica-joins";
+
 struct Join {
     range: SlotRange,
     node: NodeId,
-    time: Time,
+    /// `None` if it is only assumed, for a backup.
+    time: Option<Time>,
     /// Of the backup, since the switch.
     report_count: usize,
 }
@@ -32,10 +37,16 @@ pub struct UnarchivedJoins {
 impl UnarchivedJoins {
     pub fn observe_readers(&mut self, round: &Round) {
         let Round { now, topology, liveness, .. } = *round;
-        // The previous leader can have just switched any replica.
         if !std::mem::replace(&mut self.has_initial_joins, true) {
+            // The previous leader can have just switched any replica. A running backup soon passes that.
             for &node in topology.storage_nodes.keys() {
-                self.record_join(SlotRange::ALL, node, now);
+                self.joins.push(Join { range: SlotRange::ALL, node, time: None, report_count: 0 });
+            }
+            let mut stored = topology.metadata.get(JOINS_KEY).map_or(&[][..], |entry| &entry.value);
+            while let (Ok(node), Ok(first), Ok(last)) =
+                (stored.try_get_u32(), stored.try_get_u16(), stored.try_get_u16())
+            {
+                self.record_join(SlotRange::new(first, last), NodeId(node), now);
             }
             self.reports.observe_topology(topology, now);
         }
@@ -53,12 +64,27 @@ impl UnarchivedJoins {
             if !self.reports.is_backup_running(now) {
                 join.report_count = BackupReports::REQUIRED_COUNT;
             }
-            join.is_unarchived() || reader_start.is_some_and(|start| join.time >= start)
+            join.is_unarchived() || join.is_after(reader_start)
         });
     }
 
     pub fn record_join(&mut self, range: SlotRange, node: NodeId, time: Time) {
-        self.joins.push(Join { range, node, time, report_count: 0 });
+        self.joins.push(Join { range, node, time: Some(time), report_count: 0 });
+    }
+
+    /// Must precede the switches of the round.
+    pub fn store_joins(&self, round: &mut Round) {
+        let reader_start = self.readers.find_start();
+        let joins = self.joins.iter().filter(|join| join.is_after(reader_start));
+        let mut value = Vec::new();
+        for (node, first, last) in
+            BTreeSet::from_iter(joins.map(|join| (join.node, join.range.first, join.range.last)))
+        {
+            value.put_u32(node.0);
+            value.put_u16(first);
+            value.put_u16(last);
+        }
+        round.set_metadata(JOINS_KEY.to_owned(), (!value.is_empty()).then(|| Bytes::from(value)));
     }
 
     /// Whether only `removed` can still give a running continuous backup the log of `range`.
@@ -77,12 +103,14 @@ impl UnarchivedJoins {
         range: SlotRange,
         placement: &Placement,
         removed: NodeId,
-        is_removed_down: bool,
     ) -> Vec<String> {
+        // A node that has not reported to this leader may have the log of any reader.
         let served_readers = self.served_readers.get(&removed);
         let readers = self.readers.iter_starts().filter(|&(name, start)| {
-            served_readers.map_or(!is_removed_down, |names| names.contains(name))
-                && self.have_others_joined(range, placement, removed, |join| join.time >= start)
+            served_readers.is_none_or(|names| names.contains(name))
+                && self.have_others_joined(range, placement, removed, |join| {
+                    join.is_after(Some(start))
+                })
         });
         readers.map(|(name, _)| name.clone()).collect()
     }
@@ -106,6 +134,10 @@ impl UnarchivedJoins {
 }
 
 impl Join {
+    fn is_after(&self, reader_start: Option<Time>) -> bool {
+        reader_start.is_some() && self.time >= reader_start
+    }
+
     fn is_unarchived(&self) -> bool {
         self.report_count < BackupReports::REQUIRED_COUNT
     }

@@ -320,6 +320,34 @@ fn third_drain_waits_for_a_named_reader_through_a_leader_change_and_a_pause() {
 }
 
 #[test]
+fn new_leader_keeps_the_replica_of_a_reader_although_its_node_is_down() {
+    let (mut cluster, old_node) = drain_until_reader_is_awaited();
+    cluster.get_node_mut(old_node).state = ProcessState::Paused;
+    cluster.replace_leader();
+    cluster.run_for(20 * SECOND);
+    assert!(cluster.get_placement(0).replicas.contains(&old_node));
+}
+
+#[test]
+fn new_leader_delays_only_the_third_drain_for_a_stopped_reader() {
+    let mut cluster = MockCluster::start(3, 6);
+    cluster.run_for(SECOND);
+    report_reader(&mut cluster, false);
+    let nodes = cluster.get_placement(0).replicas;
+    for node in nodes {
+        cluster.get_node_mut(node).served_readers = vec!["feed".to_owned()];
+    }
+    let has_moved = nodes.map(|node| {
+        cluster.replace_leader();
+        cluster.run_for(10 * SECOND);
+        cluster.set_draining(node, true).unwrap();
+        cluster.run_for(60 * SECOND);
+        !cluster.get_placement(0).replicas.contains(&node)
+    });
+    assert_eq!(has_moved, [true, true, false]);
+}
+
+#[test]
 fn third_drain_does_not_wait_for_a_reader_whose_log_is_gone() {
     for is_lost in [false, true] {
         let (mut cluster, old_node) = drain_until_reader_is_awaited();

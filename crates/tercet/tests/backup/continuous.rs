@@ -3,6 +3,9 @@ use std::path::Path;
 use std::process::ExitStatus;
 
 use rustix::process::{Pid, Signal, kill_process};
+use tercet_cluster::ReaderPosition;
+use tercet_controller_client::ControllerClient;
+use tercet_net::Network;
 use tercet_testkit::{
     Cluster, ClusterClient, Connection, DEFAULT_TIMEOUT, Role, wait_for_value, wait_until,
 };
@@ -227,6 +230,30 @@ fn each_location_has_one_reader_name_although_their_paths_are_equal() {
         Archiver { pid, location }.stop(&mut cluster);
         assert_eq!(cluster.run_command(&["status"]).matches("backup-").count(), expected_count);
     }
+}
+
+#[test]
+fn reader_name_of_the_previous_release_is_removed() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let archiver = Archiver::start(&mut cluster, "1h");
+    let hash = xxhash_rust::xxh3::xxh3_64(archiver.location.as_bytes());
+    archiver.stop(&mut cluster);
+    let former_name = format!("backup-{hash:016x}");
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let controller =
+            ControllerClient::spawn(Network::default(), cluster.get_addresses(Role::Controller));
+        let (_, position) =
+            ReaderPosition::list_by_name(&*controller.read_topology().await).pop_first().unwrap();
+        let key = ReaderPosition::format_key(&former_name);
+        controller.swap_metadata(key, None, Some(position.encode())).await.unwrap();
+    });
+    assert!(cluster.run_command(&["status"]).contains(&former_name));
+    let archiver = Archiver::start(&mut cluster, "1h");
+    wait_until("the name's removal", DEFAULT_TIMEOUT, || {
+        !cluster.run_command(&["status"]).contains(&former_name)
+    });
+    archiver.stop(&mut cluster);
+    assert_eq!(cluster.run_command(&["status"]).matches("backup-").count(), 1);
 }
 
 #[test]
