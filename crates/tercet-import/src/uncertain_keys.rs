@@ -16,6 +16,7 @@ use tercet_rdb::{HashField, RdbValue};
 use crate::expiring_hashes::ExpiringHashes;
 use crate::source::commands::SourceState;
 use crate::source::json;
+use crate::source::rewrite::has_message_id;
 
 #[derive(Clone, Copy, PartialEq)]
 enum KeyState {
@@ -38,6 +39,7 @@ fn has_uncertain_result(name: &str, arguments: &[&[u8]], source: SourceState) ->
         // The order of ties is unspecified, and a pattern can name an expired field. See also
         // `rewrite_sort_patterns`.
         "sort" => has_word(b"BY") || has_word(b"GET"),
+        "xadd" if source.has_other_deduplication_limits && has_message_id(arguments) => true,
         // Redis replicates an approximate trim with these options as one that removes less.
         "xadd" | "xtrim" => has_word(b"MINID") && (has_word(b"ACKED") || has_word(b"DELREF")),
         "geosearchstore" | "georadius" | "georadiusbymember" => has_word(b"COUNT"),
@@ -234,6 +236,22 @@ mod tests {
         ] {
             let arguments = Vec::from_iter(command.split(' ').map(str::as_bytes));
             keys.record_command(&arguments, SourceState::default());
+        }
+        assert_eq!(keys.start_fetch(), [b"a", b"b"]);
+    }
+
+    #[test]
+    fn message_id_is_uncertain_if_the_source_has_other_limits() {
+        let keys = UncertainKeys::new(UnconfirmedKeys::default());
+        for (command, has_other_deduplication_limits) in [
+            ("XADD a MAXLEN = 9 IDMP shop 1 1-0 field value", true),
+            ("XADD b IDMPAUTO shop 1-0 field value", true),
+            ("XADD c 1-0 IDMP value", true),
+            ("XADD d IDMP shop 1 1-0 field value", false),
+        ] {
+            let arguments = Vec::from_iter(command.split(' ').map(str::as_bytes));
+            let source = SourceState { has_other_deduplication_limits, ..Default::default() };
+            keys.record_command(&arguments, source);
         }
         assert_eq!(keys.start_fetch(), [b"a", b"b"]);
     }

@@ -107,8 +107,15 @@ function operations.set_group(key, group, id, read_count)
   end
 end
 
--- XCLAIM drops the ID of a deleted entry. The slot is then copied again.
 local is_exact = true
+
+-- Redis keeps an expired message until a periodic task runs, and no command replaces it. The slot is then copied again.
+function operations.record_message(...)
+  local reply = redis.pcall('XIDMPRECORD', ...)
+  if reply.err and reply.err:find('IID already exists', 1, true) then is_exact = false end
+end
+
+-- XCLAIM drops the ID of a deleted entry. The slot is then copied again.
 function operations.claim(id_count, ...)
   if #redis.call('XCLAIM', ...) < tonumber(id_count) then is_exact = false end
 end

@@ -324,15 +324,7 @@ fn add_stream_delta(
             );
         }
         StreamDelta::RecordMessage { producer, message, id } => {
-            add_command!(
-                commands,
-                "attempt",
-                "XIDMPRECORD",
-                key,
-                producer,
-                message,
-                format_stream_id(id)
-            );
+            add_command!(commands, "record_message", key, producer, message, format_stream_id(id));
         }
         // The target expires messages itself, and no command sets its counts.
         StreamDelta::RemoveMessages { .. } | StreamDelta::SetMessageCounts(_) => {}

@@ -34,6 +34,8 @@ pub struct SourceState {
     pub is_redis_6: bool,
     pub is_valkey: bool,
     pub is_standalone: bool,
+    /// A new stream may get other limits for `XADD IDMP` than Tercet's, which no command replicates.
+    pub has_other_deduplication_limits: bool,
 }
 
 /// Classifies a command, and calls `emit` with a key and a request for each of its writes.
@@ -154,7 +156,7 @@ mod tests {
         encode_request(&mut request, &arguments);
         let is_valkey = command.starts_with("JSON.");
         let source =
-            SourceState { now_ms: 5000, is_redis_6: true, is_valkey, is_standalone: false };
+            SourceState { now_ms: 5000, is_redis_6: true, is_valkey, ..Default::default() };
         translate_command(&arguments, &request, source, |key, request| {
             let text = RequestParser::default().parse(request)?.unwrap().arguments.join(&b' ');
             writes.push(format!("{}: {}", key.escape_ascii(), text.escape_ascii()));

@@ -6,12 +6,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tercet_loader::{Retry, Write, quote_bytes};
+use tercet_data::stream::DeduplicationLimits;
+use tercet_loader::{Connection, Retry, Write, quote_bytes};
 use tercet_migration::rdb_input::check_database;
 use tercet_migration::replication::{Position, ReplicationStream};
 use tercet_migration::topology::{Shard, read_server_time_ms};
 use tercet_migration::upstream::{Upstream, monitor_upstream};
-use tercet_resp::{RequestParser, encode_request, hash_slot};
+use tercet_resp::{RequestParser, Value, encode_request, hash_slot};
 use tokio::runtime::Handle;
 
 use super::commands::{CommandKind, SourceState, translate_command};
@@ -41,6 +42,20 @@ pub struct Progress {
     /// As of `connection_time`.
     source: SourceState,
     connection_time: Option<Instant>,
+}
+
+/// False also if the user may not read the settings.
+async fn has_default_deduplication_limits(connection: &mut Connection) -> Result<bool> {
+    let limits = DeduplicationLimits::default();
+    let mut is_default = true;
+    for (name, expected) in [
+        ("stream-idmp-duration", limits.duration_seconds.to_string()),
+        ("stream-idmp-maxsize", limits.max_message_count.to_string()),
+    ] {
+        let reply = connection.call(&["CONFIG", "GET", name]).await?;
+        is_default &= reply.get_field(name).and_then(Value::as_str) == Some(&expected);
+    }
+    Ok(is_default)
 }
 
 pub struct Follower {
@@ -113,6 +128,9 @@ impl Follower {
                     is_redis_6: info.get_field("redis_version")?.starts_with("6."),
                     is_valkey: info.find_field("valkey_version").is_some(),
                     is_standalone: info.get_field("cluster_enabled")? == "0",
+                    has_other_deduplication_limits: info.parse_version("redis_version")
+                        >= Some((8, 6))
+                        && !has_default_deduplication_limits(&mut connection).await?,
                 };
                 self.progress.lock().source = source;
                 self.progress.lock().connection_time = Some(Instant::now());

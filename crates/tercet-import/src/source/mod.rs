@@ -4,5 +4,5 @@ pub mod commands;
 mod cross_slot;
 pub mod follower;
 pub mod json;
-mod rewrite;
+pub mod rewrite;
 pub mod snapshot;

@@ -67,6 +67,12 @@ pub fn is_duplicate_entry(arguments: &[&[u8]]) -> bool {
     matches!(remaining, [b"*", ..])
 }
 
+pub fn has_message_id(arguments: &[&[u8]]) -> bool {
+    let mut remaining = &arguments[2..];
+    std::iter::from_fn(|| take_stream_option(&mut remaining))
+        .any(|option| option[0].to_ascii_uppercase().starts_with(b"IDMP"))
+}
+
 /// A source makes an approximate trim exact and keeps its `LIMIT`, which only a replica accepts.
 fn remove_trim_limit(arguments: &[&[u8]]) -> Option<Vec<u8>> {
     let (mut kept, mut remaining) = (arguments[..2].to_vec(), &arguments[2..]);

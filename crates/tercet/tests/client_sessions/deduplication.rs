@@ -99,3 +99,22 @@ fn message_ids_are_refused_until_the_upgrade_is_finalized() {
     });
     client.wait_for_reply("XCFGSET s IDMP-MAXSIZE 5", "+OK");
 }
+
+/// The tests have no Redis 8.6, so Tercet runs the exporter's script in its place.
+#[test]
+fn live_export_notices_a_message_that_its_target_has_not_expired() {
+    const SCRIPT: &str = include_str!("../../../tercet-export/src/live/apply.lua");
+    let cluster = configure_single_node().start();
+    let mut client = cluster.connect();
+    client.call_until_success(["MSET", "{s}run", "1", "{s}marker", "start"]);
+    let ids = [(); 2].map(|()| client.call_until_success(["XADD", "s", "*", "item", "sword"]));
+    let results =
+        [("start", "first", &ids[0]), ("first", "second", &ids[1])].map(|(old, new, id)| {
+            let header =
+                ["EVAL", SCRIPT, "1", "{s}marker", old, new, "unknown", "{s}run", "1", "0"];
+            let command = ["5", "record_message", "s", "shop", "order", id.as_str().unwrap()];
+            client.call_until_success([&header[..], &command].concat())
+        });
+    assert_eq!(results, [1.into(), 0.into()]);
+    assert_eq!(client.call_until_success(["GET", "{s}marker"]), "unknown".into());
+}
