@@ -11,7 +11,7 @@ and `promote` on the source never asked whether the standby had been promoted. E
 | Both commands connect to both clusters | Not built. It needs the other region's controller ports and credentials, and changes the documented commands |
 | **The source is handed over to one promotion, on its request** | Built. The standby's role decides between the promotion and its cancellation, and the source is released only afterwards |
 
-`tercet-cluster/src/promotion.rs` has the decisions, and the model runs them: 584,330 states with two promotions and two exporters, and a counterexample without each of eight rules.
+`tercet-cluster/src/promotion.rs` has the decisions, and the model runs them: 1,942,532 states with two promotions and two exporters, and a counterexample without each of nine rules.
 
 **Wrong guess:** a promotion may fence any marker. The model found in 30 steps that a superseded promotion, by replacing the current one's fence with its own ended one, let an exporter begin a new copy just before the role changed.
 The tests on real processes had passed. A promotion now respects an active fence, as an exporter does.
@@ -19,4 +19,17 @@ The tests on real processes had passed. A promotion now respects an active fence
 **Rejected:** a repeated promotion could reuse its ID, and would then need no exporter. After `--abandon-standby` the old confirmation would count again, which is the original bug.
 
 The handover is part of the role, so that one compare-and-swap orders it with a call-off. The previous release would take such a role for a writable one, so it needs cluster version 7.
-An unplanned promotion needs no new state, and works at version 6.
+An unplanned promotion needs no state that refuses writes, and works at version 6.
+
+## Which of two promotions is the later one
+
+An exporter demoted any writable source of a promoted standby, also one that had been promoted since. After a way back, each role names the other cluster as its former source, so the roles cannot decide.
+
+| Option | Verdict |
+|---|---|
+| Compare the promotions' times | Not built. It trusts two regions' clocks |
+| Demote only while the source lists the exporter's reader name | Not built. A paused exporter stores its name again |
+| The standby stores the ID of the source's role | Not built. It changes the role's and the marker's format, and a demotion changes that ID too |
+| **The source lists the standbys that an exporter has seen following since its last promotion** | Built. `promote` empties the list first, and a late addition fails its compare-and-swap. The model has it as the rule `ListCurrentStandbys` |
+
+If no exporter reached both clusters between the two promotions, their order is unknown. The exporter then demotes neither, and fails.

@@ -10,6 +10,9 @@
 //!
 //! The source is released only after the ID has left the standby's role without step 4. So that role
 //! decides between a promotion and its cancellation, and no timeout does.
+//!
+//! An exporter demotes the source of a promoted standby only if that is one of its
+//! [`CurrentStandbys`](crate::CurrentStandbys). `promote` empties that list before it changes its cluster's role.
 
 use std::num::NonZeroU64;
 
@@ -82,6 +85,10 @@ pub enum RelayStep {
     Wait,
     SetSourceRole(StandbyRole),
     SetStandbyRole(StandbyRole),
+    /// Adds the standby to the source's current ones.
+    ListStandby,
+    /// Both clusters accept writes, and the source may have the later promotion.
+    RefuseDemotion,
     /// The source is handed over to this promotion, so the next complete time covers all of its writes.
     Confirm(PromotionId),
 }
@@ -97,19 +104,22 @@ pub struct Link {
 
 impl Link {
     /// The arguments must have been read in their order. A handover in `source` is then never newer than
-    /// `standby`. `fence` is the promotion that has fenced this exporter.
+    /// `standby`. `fence` is the promotion that has fenced this exporter. `is_listed` is from the topology of
+    /// `source`, and says whether the standby is a current one.
     pub fn plan_relay(
         self,
         fence: Option<PromotionId>,
         source: Option<StandbyRole>,
+        is_listed: bool,
         standby: StandbyRole,
     ) -> RelayStep {
         let promotion_id = match standby.state {
             Promoted(Some(former)) if former == self.source => {
-                return self.plan_completion(source, standby);
+                return self.plan_completion(source, is_listed, standby);
             }
             _ if standby.id != self.standby_role_id => return RelayStep::Wait,
             Promoting(_, id) => Some(id),
+            _ if !is_listed => return RelayStep::ListStandby,
             _ => None,
         };
         let cancel = RelayStep::SetStandbyRole(standby.with_state(Following(self.source)));
@@ -133,7 +143,12 @@ impl Link {
     }
 
     /// The standby accepts writes, so the source must refuse them, also after an unplanned promotion.
-    fn plan_completion(self, source: Option<StandbyRole>, standby: StandbyRole) -> RelayStep {
+    fn plan_completion(
+        self,
+        source: Option<StandbyRole>,
+        is_listed: bool,
+        standby: StandbyRole,
+    ) -> RelayStep {
         let state = self.create_handover(standby.id, HandoverPhase::Completed);
         match source {
             Some(role) if role.state == state || role.state.get_source().is_some() => {
@@ -142,9 +157,14 @@ impl Link {
             Some(StandbyRole { state: HandedOver(other), .. }) if other.standby != self.standby => {
                 RelayStep::Wait
             }
-            Some(role) if role.state.is_demoted() => {
+            Some(role @ StandbyRole { state: HandedOver(_), .. }) => {
                 RelayStep::SetSourceRole(role.with_state(state))
             }
+            Some(role) if role.state.is_demoted() => match is_listed {
+                true => RelayStep::SetSourceRole(role.with_state(state)),
+                false => RelayStep::Wait,
+            },
+            _ if !is_listed => RelayStep::RefuseDemotion,
             // The ID of the standby's role is as unique as a new one.
             _ => RelayStep::SetSourceRole(StandbyRole { id: standby.id, state }),
         }

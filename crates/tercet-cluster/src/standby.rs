@@ -3,13 +3,15 @@
 use std::fmt::{self, Display, Formatter};
 use std::num::NonZeroU64;
 
+use bytes::Bytes;
 use tercet_wire::ClusterVersion;
 
 use crate::{ClusterId, Topology};
 
 /// From this version on, compute nodes obey a [`StandbyRole`].
 pub const STANDBY_VERSION: ClusterVersion = ClusterVersion(6);
-/// From this version on, they know the states `HandedOver` and `Promoting`, and a source in `Promoted`.
+/// From this version on, they know the states `HandedOver` and `Promoting`. A source in `Promoted` needs no
+/// gate: an older node takes that for the absence of a role, and so accepts writes.
 pub const PROMOTION_VERSION: ClusterVersion = ClusterVersion(7);
 
 /// Random, and new in each run of `tercet promote`, so that no evidence for one run counts for another.
@@ -136,6 +138,25 @@ impl StandbyRole {
             StandbyState::Promoted(_) => return None,
         };
         Some(format!("It is {state}, and refuses writes until `tercet promote`."))
+    }
+}
+
+/// The standbys that have followed this cluster since its last promotion. Only their promotions are known to be
+/// later than that.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CurrentStandbys(pub Vec<ClusterId>);
+
+impl CurrentStandbys {
+    pub const KEY: &str = "cluster/standby-current";
+
+    /// Returns `None` for a cluster that was never promoted, whose standbys are all current.
+    pub fn find(topology: &Topology) -> Option<Self> {
+        let (words, _) = topology.metadata.get(Self::KEY)?.value.as_chunks();
+        Some(Self(words.iter().map(|&word| ClusterId(u64::from_le_bytes(word))).collect()))
+    }
+
+    pub fn encode(&self) -> Bytes {
+        self.0.iter().flat_map(|standby| standby.0.to_le_bytes()).collect()
     }
 }
 

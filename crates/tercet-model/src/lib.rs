@@ -155,6 +155,8 @@ pub enum Guard {
     AwaitCancellation,
     /// A repeated demotion does not end a handover.
     RetainHandover,
+    /// An exporter demotes a source only for a standby that has followed it since its last promotion.
+    ListCurrentStandbys,
 }
 
 /// The size of a model, and the rule that it lacks.

@@ -3,6 +3,8 @@
 //! A compare-and-swap succeeds only if nothing has changed since its read, so a command's read and swap are one step.
 //! A signal or a lost link is a process that takes no steps. Exporters overlap, so that each is also the restart of
 //! the other, whose requests can arrive at any later time. The slots have one marker.
+//!
+//! A promoted standby can be lost. The source is then promoted again, by `--abandon-standby` or after the way back.
 
 use std::num::NonZeroU64;
 
@@ -39,6 +41,8 @@ struct Marker {
 struct Exporter {
     /// The source's role as it has read it, and whether that is unchanged.
     source_read: Option<(Option<StandbyRole>, bool)>,
+    /// Whether the source listed the standby in that read.
+    is_listed: bool,
     /// Only without [`Guard::ReadSourceFirst`].
     early_standby_role: Option<StandbyRole>,
     /// What it has decided, while the swap can succeed.
@@ -65,6 +69,10 @@ enum Phase {
 pub struct State {
     source: Option<StandbyRole>,
     standby: StandbyRole,
+    /// The standby is one of the source's current ones.
+    is_listed: bool,
+    /// The source has been promoted after the standby.
+    is_standby_outdated: bool,
     /// A node has yet to learn that the source is being demoted.
     has_stale_node: bool,
     write_count: u8,
@@ -80,6 +88,7 @@ pub enum Action {
     FinishDemotion,
     CallOff,
     AbandonStandby,
+    ReturnToSource,
     AdvancePromotion(usize),
     CancelPromotion(usize),
     KillPromotion(usize),
@@ -117,6 +126,7 @@ impl State {
             let is_handover = |role: &StandbyRole| matches!(role.state, HandedOver(_));
             let old_role = exporter.source_read.and_then(|(role, _)| role.filter(is_handover));
             exporter.source_read = old_role.map(|role| (Some(role), false));
+            exporter.is_listed &= old_role.is_some();
             exporter.next_source_role = None;
         }
     }
@@ -131,10 +141,15 @@ impl State {
         }
     }
 
+    fn promote_source(&mut self, former_source: Option<ClusterId>) {
+        (self.is_listed, self.is_standby_outdated) = (false, !self.standby.refuses_writes());
+        self.set_source(StandbyRole { id: NonZeroU64::MIN, state: Promoted(former_source) });
+    }
+
     fn call_off(&mut self, abandons_standby: bool) -> Option<()> {
         let role = self.source?;
         match plan_call_off(role.state, abandons_standby) {
-            CallOffStep::Promote => self.set_source(role.with_state(Promoted(None))),
+            CallOffStep::Promote => self.promote_source(None),
             CallOffStep::Reclaim(state) => self.set_source(role.with_state(state)),
             _ => return None,
         }
@@ -195,8 +210,12 @@ impl PromotionModel {
         };
         let standby = exporter.early_standby_role.take().unwrap_or(state.standby);
         let fence = if let Owner::Fence(id) = state.marker.owner { Some(id) } else { None };
-        match LINK.plan_relay(fence, source, standby) {
-            RelayStep::Wait => {}
+        let is_listed =
+            std::mem::take(&mut exporter.is_listed) || !self.has_guard(Guard::ListCurrentStandbys);
+        match LINK.plan_relay(fence, source, is_listed, standby) {
+            RelayStep::Wait | RelayStep::RefuseDemotion => {}
+            // A later swap has the same effect, unless a promotion of the source makes it fail.
+            RelayStep::ListStandby => state.is_listed |= is_unchanged,
             RelayStep::SetSourceRole(role) => {
                 exporter.next_source_role = is_unchanged.then_some(role)
             }
@@ -219,6 +238,8 @@ impl Model for PromotionModel {
         vec![State {
             source: None,
             standby: StandbyRole { id: LINK.standby_role_id, state: Following(LINK.source) },
+            is_listed: true,
+            is_standby_outdated: false,
             has_stale_node: false,
             write_count: 0,
             marker: Marker { owner: Owner::Exporter, write_count: Some(0), confirmation: None },
@@ -229,7 +250,14 @@ impl Model for PromotionModel {
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend([Write, BeginDemotion, FinishDemotion, CallOff, AbandonStandby]);
+        actions.extend([
+            Write,
+            BeginDemotion,
+            FinishDemotion,
+            CallOff,
+            AbandonStandby,
+            ReturnToSource,
+        ]);
         for create_action in [AdvancePromotion, CancelPromotion, KillPromotion] {
             actions.extend((0..PROMOTION_COUNT).map(create_action));
         }
@@ -252,7 +280,7 @@ impl Model for PromotionModel {
             {
                 next.write_count += 1;
             }
-            Action::BeginDemotion => {
+            Action::BeginDemotion if !state.is_standby_outdated => {
                 next.has_stale_node = state.does_source_accept_writes();
                 let role = state.source.filter(|_| self.has_guard(Guard::RetainHandover));
                 next.set_source(plan_demotion(role, NonZeroU64::MIN));
@@ -264,11 +292,13 @@ impl Model for PromotionModel {
                 next.has_stale_node = false;
             }
             Action::CallOff => next.call_off(!self.has_guard(Guard::AwaitCancellation))?,
-            // The operator has checked that no promotion runs or has succeeded.
-            Action::AbandonStandby
-                if state.standby.refuses_writes() && !state.promotions.iter().any(is_running) =>
-            {
+            // The operator has checked that no promotion runs.
+            Action::AbandonStandby if !state.promotions.iter().any(is_running) => {
                 next.call_off(true)?
+            }
+            // The way back, and an unplanned promotion of the source.
+            Action::ReturnToSource if !state.standby.refuses_writes() => {
+                next.promote_source(Some(LINK.standby))
             }
             Action::AdvancePromotion(index) => self.advance_promotion(&mut next, index)?,
             // By its timeout or by an exporter, which is safe for any reason.
@@ -281,7 +311,8 @@ impl Model for PromotionModel {
                 next.promotions[index] = Phase::Ended
             }
             Action::ReadSource(index) if state.exporters[index].next_source_role.is_none() => {
-                next.exporters[index].source_read = Some((state.source, true))
+                next.exporters[index].source_read = Some((state.source, true));
+                next.exporters[index].is_listed = state.is_listed;
             }
             Action::ReadStandby(index) => self.read_standby(&mut next, index)?,
             Action::SwapSource(index) => next.set_source(state.exporters[index].next_source_role?),
@@ -330,10 +361,16 @@ impl Model for PromotionModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("only one cluster accepts writes", |_, state: &State| {
-                state.standby.refuses_writes() || !state.does_source_accept_writes()
+                state.standby.refuses_writes()
+                    || state.is_standby_outdated
+                    || !state.does_source_accept_writes()
+            }),
+            Property::always("an outdated standby replaces no source", |_, state: &State| {
+                !state.is_standby_outdated || state.does_source_accept_writes()
             }),
             Property::always("a promoted standby has every write", |_, state: &State| {
                 state.standby.refuses_writes()
+                    || state.is_standby_outdated
                     || state.marker.write_count == Some(state.write_count)
             }),
             Property::sometimes("a promotion is called off after its fence", |_, state: &State| {

@@ -91,6 +91,7 @@ fn promotion_is_safe_and_needs_each_guard() {
         Guard::SwapPromotedRole,
         Guard::AwaitCancellation,
         Guard::RetainHandover,
+        Guard::ListCurrentStandbys,
     ];
     for removed_guard in [None].into_iter().chain(guards.map(Some)) {
         let parameters = Parameters { removed_guard, ..Parameters::default() };

@@ -5,6 +5,9 @@ use std::fmt::{self, Display, Formatter};
 use std::num::NonZeroU64;
 
 use tercet_cluster::PromotionId;
+use tercet_data::ValueView;
+use tercet_data::effect::{KeyState, decode_effects};
+use tercet_loader::{format_export_marker_key, is_marker};
 use tercet_log::{SLOT_COUNT, Slot};
 use tercet_reader::Position;
 
@@ -82,6 +85,12 @@ impl Marker {
         })
     }
 
+    /// Like [`Self::parse`], for any role.
+    pub fn parse_any_role(text: &str) -> Option<Self> {
+        let (role_id, _) = text.trim_start_matches('!').split_once(' ')?;
+        Self::parse(text, u64::from_str_radix(role_id, 16).ok()?.try_into().ok()?)
+    }
+
     pub fn get_position(&self) -> Option<Position> {
         match self.contents {
             Contents::At(position) => Some(position),
@@ -109,6 +118,18 @@ impl Display for Marker {
             count => write!(formatter, " parts-{count}"),
         }
     }
+}
+
+/// Returns the marker that the last of the source's `effects` on it leaves, if the source is or was a standby.
+pub fn find_source_marker(slot: Slot, effects: &[u8]) -> Option<Marker> {
+    let mut state = KeyState::default();
+    for effect in decode_effects(effects).flatten() {
+        if is_marker(effect.key) && effect.key == format_export_marker_key(slot).as_bytes() {
+            state.apply_effect(effect).ok()?;
+        }
+    }
+    let (ValueView::String(text), _) = state.get_value()? else { return None };
+    Marker::parse_any_role(str::from_utf8(text).ok()?)
 }
 
 /// Returns the time up to which every slot is complete, according to the progress that `is_trusted` accepts.

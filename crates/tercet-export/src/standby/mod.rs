@@ -39,6 +39,8 @@ use crate::ExportArgs;
 
 /// Each slot of a batch costs the standby a command and a change of its marker.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// For the slots of a source that is itself a standby, and is still copying them.
+const COPY_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const CLOCK_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// One claim of the slots.
@@ -67,6 +69,8 @@ pub async fn export_to_standby(
         NamedPosition::register(&source, &format_reader_name(target.cluster_id, &slots)).await;
     let relay = Relay { source: &source, target: &target };
     let run = async {
+        // The source must list the standby before that can be promoted.
+        relay.try_exchange_roles(None).await;
         loop {
             let Err(error) = run_claim(args, &relay, &position).await;
             let fence = error.downcast::<Fenced>()?;
@@ -96,7 +100,9 @@ async fn run_claim(
     relay: &Relay<'_>,
     position: &NamedPosition,
 ) -> Result<Infallible> {
-    let writer = Arc::new(Writer::claim_slots(relay.target.clone(), args.get_slots()).await?);
+    let controller = relay.source.controller.clone();
+    let writer =
+        Arc::new(Writer::claim_slots(controller, relay.target.clone(), args.get_slots()).await?);
     let (complete_time, clock, handover) = Default::default();
     let export = Export { source: relay.source, writer, position, complete_time, clock, handover };
     let run = async {
@@ -114,6 +120,9 @@ impl Export<'_> {
         loop {
             let create_sink = || StandbySink::new(self.writer.clone());
             self.source.read_slots(&self.writer.get_positions(), &options, create_sink).await?;
+            if self.writer.needs_copy() {
+                sleep(COPY_RETRY_INTERVAL).await;
+            }
             self.follow_log().await?;
         }
     }

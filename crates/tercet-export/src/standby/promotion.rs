@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep};
 
 use super::acquisition::list_reader_names;
 use super::marker::{Marker, PROMOTION_RUN_ID, find_complete_time_ms};
-use super::relay::{read_topology, swap_role};
+use super::relay::{clear_current_standbys, read_topology, swap_role};
 use super::target::{Target, format_parts_key, generate_role};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -47,6 +47,10 @@ pub struct DemoteArgs {
     /// Demote a standby, which then no longer follows its source
     #[arg(long)]
     abandon_source: bool,
+
+    /// Demote a standby although some slots have only a part of their keys
+    #[arg(long, requires = "abandon_source")]
+    accept_incomplete_slots: bool,
 
     #[command(flatten)]
     cluster: ClusterArgs,
@@ -120,6 +124,12 @@ impl Cluster {
         Ok(())
     }
 
+    /// Like [`Self::try_set_role`]. `source` is the cluster that this one replaces.
+    async fn try_promote(&mut self, source: Option<ClusterId>) -> Result<bool> {
+        clear_current_standbys(&self.controller).await?;
+        self.try_set_role(generate_role(StandbyState::Promoted(source))).await
+    }
+
     fn create_target(&self, role: StandbyRole) -> Target {
         Target {
             client: self.client.clone(),
@@ -146,17 +156,24 @@ impl Cluster {
     }
 }
 
-async fn demote_cluster(cluster: &mut Cluster, abandons_source: bool) -> Result<()> {
+async fn demote_cluster(cluster: &mut Cluster, args: &DemoteArgs) -> Result<()> {
     let role = loop {
         let role = cluster.get_role();
         // Its promotion would then not wait for the source's last writes.
-        if let Some(source) = role.and_then(|role| role.state.get_source()) {
+        if let Some(role) = role
+            && let Some(source) = role.state.get_source()
+        {
             ensure!(
-                abandons_source,
+                args.abandon_source,
                 "cluster {} is a standby of cluster {source}. For a failover, demote that cluster. \
                  To stop following it, pass --abandon-source",
                 cluster.topology.cluster_id
             );
+            // A demoted cluster serves every slot, and can be promoted. Without a check it needs no fence, which
+            // full disks would refuse.
+            if !args.accept_incomplete_slots {
+                abandon_source(&cluster.create_target(role), false, "demoted").await?;
+            }
         }
         let new_role = plan_demotion(role, rand::random());
         if role == Some(new_role) || cluster.try_set_role(new_role).await? {
@@ -187,7 +204,7 @@ async fn demote_cluster(cluster: &mut Cluster, abandons_source: bool) -> Result<
 pub fn run_demote(args: DemoteArgs) -> Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
         let mut cluster = Cluster::connect(&args.cluster).await?;
-        demote_cluster(&mut cluster, args.abandon_source).await?;
+        demote_cluster(&mut cluster, &args).await?;
         print_line(format_args!("Cluster {} refuses writes.", cluster.topology.cluster_id));
         Ok(())
     })
@@ -289,16 +306,17 @@ async fn prepare_planned_promotion(
     result
 }
 
-/// Returns a description of the standby's final contents.
-async fn prepare_unplanned_promotion(
+/// Fences the exporters, and returns a description of the standby's final contents. `outcome` is for the error.
+async fn abandon_source(
     target: &Target,
     accepts_incomplete_slots: bool,
+    outcome: &str,
 ) -> Result<String> {
     let check_markers = |markers| {
         let description = describe_contents(&markers);
         ensure!(
             accepts_incomplete_slots || count_incomplete_slots(&markers) == 0,
-            "the standby was not promoted. {description}. To promote it without their missing keys, also pass \
+            "the standby was not {outcome}. {description}. To do without their missing keys, also pass \
              --accept-incomplete-slots"
         );
         Ok(description)
@@ -316,7 +334,7 @@ async fn promote_standby(
 ) -> Result<()> {
     let description = match args.abandon_source {
         true => {
-            prepare_unplanned_promotion(&cluster.create_target(role), args.accept_incomplete_slots)
+            abandon_source(&cluster.create_target(role), args.accept_incomplete_slots, "promoted")
                 .await?
         }
         false => prepare_planned_promotion(cluster, role, source, args.wait).await?,
@@ -327,10 +345,8 @@ async fn promote_standby(
     for name in list_reader_names(&cluster.topology, source) {
         NamedPosition::remove_name(&cluster.controller, &name).await?;
     }
-    let is_source_stored = cluster.topology.get_cluster_version() >= PROMOTION_VERSION;
-    let state = StandbyState::Promoted(is_source_stored.then_some(source));
     ensure!(
-        cluster.try_set_role(generate_role(state)).await?,
+        cluster.try_promote(Some(source)).await?,
         "the standby was not promoted, since the failover was called off or another promotion has begun"
     );
     Ok(())
@@ -343,7 +359,7 @@ async fn promote_source(cluster: &mut Cluster, args: &PromoteArgs) -> Result<()>
         let role = cluster.get_role().context("the cluster has no role")?;
         match plan_call_off(role.state, args.abandon_standby) {
             CallOffStep::Promote => {
-                if cluster.try_set_role(generate_role(StandbyState::Promoted(None))).await? {
+                if cluster.try_promote(None).await? {
                     let cluster_id = cluster.topology.cluster_id;
                     print_line(format_args!(
                         "Promoting cluster {cluster_id}. It was demoted, and keeps its keys."

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use tercet_cluster::promotion::{Link, RelayStep};
 use tercet_cluster::{
-    ControllerError, PROMOTION_VERSION, PromotionId, StandbyRole, StandbyState, Topology,
+    ControllerError, CurrentStandbys, PROMOTION_VERSION, PromotionId, StandbyRole, StandbyState,
+    Topology,
 };
 use tercet_controller_client::ControllerClient;
 use tercet_loader::CONTROLLER_TIMEOUT;
@@ -23,18 +25,37 @@ pub async fn read_topology(controller: &ControllerClient) -> Result<Arc<Topology
         .context("no controller leader answers")
 }
 
+/// Returns false if `key` has changed since `topology`.
+async fn swap_value(
+    controller: &ControllerClient,
+    topology: &Topology,
+    key: &str,
+    value: Bytes,
+) -> Result<bool> {
+    let revision = topology.metadata.get(key).map(|entry| entry.revision);
+    let swap = controller.swap_metadata(key.into(), revision, Some(value));
+    match timeout(CONTROLLER_TIMEOUT, swap).await.context("no controller leader answers")? {
+        Err(ControllerError::RevisionMismatch) => Ok(false),
+        result => Ok(result.map(|()| true)?),
+    }
+}
+
 /// Stores `role` unless the role has changed since `topology`. The controller's topology then shows the outcome.
 pub async fn swap_role(
     controller: &ControllerClient,
     topology: &Topology,
     role: StandbyRole,
 ) -> Result<()> {
-    let revision = topology.metadata.get(StandbyRole::KEY).map(|entry| entry.revision);
-    let swap =
-        controller.swap_metadata(StandbyRole::KEY.into(), revision, Some(role.to_string().into()));
-    match timeout(CONTROLLER_TIMEOUT, swap).await.context("no controller leader answers")? {
-        Err(ControllerError::RevisionMismatch) => Ok(()),
-        result => Ok(result?),
+    swap_value(controller, topology, StandbyRole::KEY, role.to_string().into()).await.map(drop)
+}
+
+/// Precedes each promotion. It also changes the revision of an empty list, so that an exporter's late swap fails.
+pub async fn clear_current_standbys(controller: &ControllerClient) -> Result<()> {
+    loop {
+        let topology = read_topology(controller).await?;
+        if swap_value(controller, &topology, CurrentStandbys::KEY, Bytes::new()).await? {
+            return Ok(());
+        }
     }
 }
 
@@ -60,7 +81,20 @@ impl Relay<'_> {
             let (cluster_id, standby) = read_role(client, None).await?;
             ensure!(cluster_id == link.standby, "the target is now cluster {cluster_id}");
             let standby = standby.context("the target has no role")?;
-            match link.plan_relay(fence, StandbyRole::find(&topology), standby) {
+            let standbys = CurrentStandbys::find(&topology);
+            let is_listed = standbys.as_ref().is_none_or(|list| list.0.contains(&link.standby));
+            match link.plan_relay(fence, StandbyRole::find(&topology), is_listed, standby) {
+                RelayStep::ListStandby => {
+                    let mut standbys = standbys.unwrap_or_default();
+                    standbys.0.push(link.standby);
+                    swap_value(controller, &topology, CurrentStandbys::KEY, standbys.encode())
+                        .await?;
+                }
+                RelayStep::RefuseDemotion => bail!(
+                    "cluster {} has been promoted too, and may have the newer writes. Run `tercet demote` on the \
+                     outdated one of the two",
+                    link.source
+                ),
                 RelayStep::SetSourceRole(role)
                     if topology.get_cluster_version() >= PROMOTION_VERSION =>
                 {

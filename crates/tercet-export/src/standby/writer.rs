@@ -8,14 +8,15 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
-use tercet_cluster::PromotionId;
+use tercet_cluster::{PromotionId, StandbyRole};
+use tercet_controller_client::ControllerClient;
 use tercet_data::End;
 use tercet_data::effect::{EffectEncoder, Opcode, decode_effects};
 use tercet_loader::{Pipeline, is_marker};
 use tercet_log::Slot;
 use tercet_reader::{Item, ItemSink, LogRecord, Position, Positions};
 
-use super::marker::{Contents, Marker, PROMOTION_RUN_ID, Progress};
+use super::marker::{Contents, Marker, PROMOTION_RUN_ID, Progress, find_source_marker};
 use super::snapshot::{PART_BYTES, divide_snapshot};
 use super::target::{Fenced, Target, format_parts_key};
 use crate::parallel::write_by_slot;
@@ -44,6 +45,7 @@ struct SlotState {
 }
 
 pub struct Writer {
+    source_controller: ControllerClient,
     pub target: Target,
     pub slots: RangeInclusive<Slot>,
     run_id: u64,
@@ -115,7 +117,11 @@ impl Calls {
 
 impl Writer {
     /// Supersedes any earlier exporter of the slots.
-    pub async fn claim_slots(target: Target, slots: RangeInclusive<Slot>) -> Result<Self> {
+    pub async fn claim_slots(
+        source_controller: ControllerClient,
+        target: Target,
+        slots: RangeInclusive<Slot>,
+    ) -> Result<Self> {
         let run_id = rand::random_range(PROMOTION_RUN_ID + 1..=u64::MAX);
         let markers = target.claim_markers(slots.clone(), run_id, None).await?;
         let max_record_bytes = target.read_memory_limit().await? / RECORD_MEMORY_DIVISOR;
@@ -125,6 +131,7 @@ impl Writer {
         };
         let states = Mutex::new(markers.into_iter().map(create_state).collect());
         Ok(Self {
+            source_controller,
             target,
             slots,
             run_id,
@@ -152,6 +159,16 @@ impl Writer {
     pub fn request_copy(&self, slot: Slot, reason: &str) {
         tracing::warn!(slot, "{reason}; copying the slot again");
         self.states.lock().entry(slot).and_modify(|state| state.awaits_snapshot = true);
+    }
+
+    /// Whether the snapshot is from a standby that had only a part of the slot.
+    fn is_snapshot_incomplete(&self, slot: Slot, effects: &[u8]) -> bool {
+        let role = StandbyRole::find(&self.source_controller.get_topology());
+        role.filter(|role| role.state.get_source().is_some()).is_some_and(|role| {
+            let marker =
+                find_source_marker(slot, effects).filter(|marker| marker.role_id == role.id);
+            marker.and_then(|marker| marker.get_position()).is_none()
+        })
     }
 
     fn start_calls(&self, slot: Slot) -> Calls {
@@ -278,6 +295,12 @@ impl StandbySink {
         if calls.awaits_snapshot {
             return Ok(());
         }
+        if find_source_marker(slot, &effects).is_some_and(|marker| marker.get_position().is_none())
+        {
+            writer.request_copy(slot, "the source is a standby, and has begun a copy");
+            calls.awaits_snapshot = true;
+            return Ok(());
+        }
         let hashes = decode_effects(&effects).flatten().map(|effect| effect.key_hash);
         let mut new_hashes = hashes.filter(|hash| !calls.key_hashes.contains(hash));
         let has_excess_keys =
@@ -313,6 +336,12 @@ impl StandbySink {
 
     fn add_snapshot(&mut self, slot: Slot, position: Position) -> Result<()> {
         let calls = self.calls.entry(slot).or_insert_with(|| self.writer.start_calls(slot));
+        // The slot keeps its last complete contents until a later snapshot.
+        if self.writer.is_snapshot_incomplete(slot, &self.snapshot_effects) {
+            self.writer.states.lock().entry(slot).and_modify(|state| state.awaits_snapshot = true);
+            calls.awaits_snapshot = true;
+            return Ok(());
+        }
         let mut parts =
             divide_snapshot(&std::mem::take(&mut self.snapshot_effects))?.into_iter().peekable();
         while let Some(part) = parts.next() {

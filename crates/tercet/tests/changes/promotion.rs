@@ -8,7 +8,10 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::process::Signal;
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Value, wait_for_value, wait_until};
+use tercet_cluster::CLUSTER_VERSION_KEY;
+use tercet_controller_client::ControllerClient;
+use tercet_net::Network;
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, Value, wait_for_value, wait_until};
 
 use crate::data_set::*;
 use crate::standby::*;
@@ -75,6 +78,28 @@ fn returning_source_is_demoted_and_overwrites_nothing() {
     assert_eq!(standby.connect().call_until_success(["GET", "key"]), "value".into());
 }
 
+#[test]
+fn source_is_demoted_before_an_upgrade_is_finalized() {
+    let clusters = start_two_clusters();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for cluster in &clusters {
+        runtime.block_on(async {
+            let controller = ControllerClient::spawn(
+                Network::default(),
+                cluster.get_addresses(Role::Controller),
+            );
+            let revision = controller.read_topology().await.metadata[CLUSTER_VERSION_KEY].revision;
+            let key = CLUSTER_VERSION_KEY.to_owned();
+            controller.swap_metadata(key, Some(revision), Some(vec![6].into())).await.unwrap();
+        });
+    }
+    let [source, standby] = &clusters;
+    let mut exporter = start_export(source, standby, &[]);
+    standby.run_command(&["promote", "--abandon-source"]);
+    exporter.assert_exit(0, "");
+    wait_for_write_refusal(source);
+}
+
 /// The source returns only after the promoted cluster has been demoted, so it still accepts writes.
 #[test]
 fn source_that_missed_the_promotion_overwrites_nothing() {
@@ -87,6 +112,39 @@ fn source_that_missed_the_promotion_overwrites_nothing() {
         Tool::spawn(&source, &["export", "--target", &get_address(&standby), "--overwrite"]);
     exporter.assert_exit(1, "it may have newer keys");
     assert_eq!(standby.connect().call_until_success(["GET", "key"]), "value".into());
+}
+
+/// The standby's region returns after the source has been promoted again.
+#[test]
+fn exporter_demotes_no_cluster_that_was_promoted_later() {
+    let [first, second] = start_two_clusters();
+    let assert_first_accepts_writes = || assert!(read_role(&first).contains("promoted"));
+    start_export(&first, &second, &[]).stop();
+    first.run_command(&["demote"]);
+    second.run_command(&["promote", "--abandon-source"]);
+    first.run_command(&["promote", "--abandon-standby"]);
+    assert_export_fails(&first, &second, &[], "has been promoted too");
+    assert_first_accepts_writes();
+
+    // Once the second cluster has followed again, its promotion is the later one.
+    second.run_command(&["demote"]);
+    let status = first.run_command(&["status"]);
+    let name = status.split_whitespace().find(|word| word.starts_with("standby-")).unwrap();
+    first.run_command(&["remove-reader", name]);
+    let mut paused_exporter = start_export(&first, &second, &["--overwrite"]);
+    paused_exporter.send_signal(Signal::STOP);
+    second.run_command(&["promote", "--abandon-source"]);
+    assert_export_fails(&first, &second, &[], "it has been promoted");
+    wait_for_write_refusal(&first);
+
+    // After the way back, each role names the other cluster as its former source.
+    start_export(&second, &first, &["--overwrite"]).stop();
+    first.run_command(&["promote", "--abandon-source"]);
+    paused_exporter.send_signal(Signal::CONT);
+    paused_exporter.assert_exit(1, "has been promoted too");
+    assert_first_accepts_writes();
+    assert_export_fails(&second, &first, &[], "it has been promoted");
+    wait_for_write_refusal(&second);
 }
 
 /// Increments a counter in each of 20 slots in turn. Returns how many increments were acknowledged.

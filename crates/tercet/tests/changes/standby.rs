@@ -347,6 +347,15 @@ fn expired_keys_are_absent_in_a_lagging_standby_and_in_a_demoted_cluster() {
         call_all(&mut client, &["GET {a}session", "HGET {a}grants admin"]),
         [Value::Null, Value::Null]
     );
+
+    // The demoted source's deletions reach the standby, which has three other keys and its markers.
+    wait_for_reply(&mut standby_client, "DBSIZE", Value::Integer(3 + 16384));
+    standby.run_command(&["promote", "--wait", "60s"]);
+    exporter.assert_exit(0, "");
+    assert_eq!(
+        describe_difference(&read_contents(&mut client), &read_contents(&mut standby_client)),
+        None
+    );
 }
 
 #[test]
@@ -359,14 +368,44 @@ fn incomplete_slots_are_neither_read_nor_promoted() {
     assert_eq!(connection.call(["GET", "b"]), "copied".into());
     let reply = connection.call(["GET", "a"]);
     assert!(reply.as_error().is_some_and(|error| error.starts_with("LOADING")), "{reply:?}");
-    assert_fails_with(
-        standby.build_command(&["promote", "--abandon-source"]),
-        "8384 of its slots are incomplete",
-    );
+    for command in ["promote", "demote"] {
+        assert_fails_with(
+            standby.build_command(&[command, "--abandon-source"]),
+            "8384 of its slots are incomplete",
+        );
+    }
     call_all(&mut source.connect(), &["SET b changed"]);
     wait_for_reply(&mut standby.connect(), "GET b", "changed");
     standby.run_command(&["promote", "--abandon-source", "--accept-incomplete-slots"]);
     assert_eq!(connection.call(["GET", "a"]), Value::Null);
+}
+
+#[test]
+fn standby_of_a_standby_takes_only_complete_slots() {
+    let [source, middle, last] = [(); 3].map(|()| Cluster::builder().compute_nodes(1).start());
+    // Their slots are 3300 and 15495.
+    call_all(&mut source.connect(), &["SET b copied", "SET a late"]);
+    start_export(&source, &middle, &["--slots", "0-7999"]).stop();
+    let mut exporter = Tool::spawn(&middle, &["export", "--target", &get_address(&last)]);
+    exporter.wait_for_text("Copying: 8000 of");
+    let mut connection = last.connect().connect_to_owner("a").unwrap();
+    let reply = connection.call(["GET", "a"]);
+    assert!(reply.as_error().is_some_and(|error| error.starts_with("LOADING")), "{reply:?}");
+    start_export(&source, &middle, &[]).stop();
+    exporter.wait_for_text("Following");
+    assert_eq!(connection.call(["GET", "a"]), "late".into());
+
+    // The first part of a new copy clears the slot.
+    let (mut client, key) = (middle.connect(), tercet_loader::format_export_marker_key(15495));
+    let marker = client.call(["GET", &key]).as_str().unwrap().to_owned();
+    let role_id = u64::from_str_radix(marker.split(' ').next().unwrap(), 16).unwrap();
+    let (partial, role_id) = (format!("{role_id:x} 1 partial-1"), role_id.to_string());
+    let mut effects = Vec::new();
+    tercet_data::effect::encode_clear(&mut effects);
+    let header = ["STANDBY", "APPLY", &key, &role_id, &marker, &partial].map(str::as_bytes);
+    assert_eq!(client.call([&header[..], &[&effects]].concat()), partial.as_str().into());
+    exporter.wait_for_text("Copying: 16383 of");
+    assert_eq!(connection.call(["GET", "a"]), "late".into());
 }
 
 #[test]
