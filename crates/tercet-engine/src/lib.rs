@@ -44,7 +44,7 @@ mod witness_log;
 mod write_queue;
 
 pub use config::EngineConfig;
-pub use confirmation::ComparedState;
+pub use confirmation::{ComparedState, UnconfirmedSlot};
 pub use engine::Engine;
 pub use error::{EngineError, Result};
 pub use format::{FORMAT_VERSION, is_engine_file};

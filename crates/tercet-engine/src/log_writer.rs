@@ -185,6 +185,7 @@ impl<F: FileSystem> LogWriter<F> {
                 data.insert_section(section);
                 if is_confirmed {
                     data.confirmation = Confirmation::From(lsn);
+                    data.confirm_sections(lsn, |_| true);
                 }
             }
         }

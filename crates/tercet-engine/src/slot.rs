@@ -1,5 +1,7 @@
 //! The in-memory state of each slot.
 
+use std::ops::BitXor;
+
 use serde::{Deserialize, Serialize};
 use tercet_log::Lsn;
 use tercet_log::durable::{LogState, LogWrite};
@@ -89,6 +91,8 @@ pub struct SlotData<F: FileSystem> {
     pub memtable: Memtable,
     /// Oldest first, with disjoint LSN ranges.
     sections: Vec<Section<F>>,
+    /// The XOR of the checksums of `sections`. It is never recomputed, which would hide damage.
+    section_checksum: u64,
     /// A section is unreadable.
     pub is_corrupt: bool,
     /// The reducer rejected the slot's effects, so compaction leaves them as they are.
@@ -102,6 +106,7 @@ impl<F: FileSystem> SlotData<F> {
             state: SlotState::default(),
             memtable: Memtable::new(0),
             sections: Vec::new(),
+            section_checksum: 0,
             is_corrupt: false,
             has_invalid_effects: false,
             confirmation: Confirmation::new(0),
@@ -110,6 +115,26 @@ impl<F: FileSystem> SlotData<F> {
 
     pub fn sections(&self) -> &[Section<F>] {
         &self.sections
+    }
+
+    #[cfg(test)]
+    pub fn get_sections_mut(&mut self) -> &mut Vec<Section<F>> {
+        &mut self.sections
+    }
+
+    /// Whether the list of sections is undamaged in memory.
+    pub fn has_intact_sections(&self) -> bool {
+        let checksums = self.sections.iter().map(Section::compute_checksum);
+        checksums.fold(self.section_checksum, BitXor::bitxor) == 0
+    }
+
+    /// Records that the state at `lsn` with the selected sections equals a peer's.
+    pub fn confirm_sections(&mut self, lsn: Lsn, is_selected: impl Fn(&Section<F>) -> bool) {
+        for section in self.sections.iter_mut().filter(|section| is_selected(section)) {
+            self.section_checksum ^= section.compute_checksum();
+            section.confirmed_lsn = section.confirmed_lsn.min(lsn);
+            self.section_checksum ^= section.compute_checksum();
+        }
     }
 
     #[inline]
@@ -136,6 +161,7 @@ impl<F: FileSystem> SlotData<F> {
         state.log.commit_lsn = reset.lsn;
         self.memtable = Memtable::new(reset.lsn);
         self.sections.drain(..).for_each(|section| section.mark_dead());
+        self.section_checksum = 0;
         self.is_corrupt = false;
         self.has_invalid_effects = false;
         self.confirmation = Confirmation::new(reset.lsn);
@@ -152,7 +178,9 @@ impl<F: FileSystem> SlotData<F> {
         }
         for covered in self.sections.extract_if(.., |other| section.covers(other)) {
             covered.mark_dead();
+            self.section_checksum ^= covered.compute_checksum();
         }
+        self.section_checksum ^= section.compute_checksum();
         section.mark_live();
         let index = self.sections.partition_point(|other| other.last_lsn < section.last_lsn);
         self.sections.insert(index, section);

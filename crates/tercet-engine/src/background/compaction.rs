@@ -201,6 +201,12 @@ fn merge_range<F: FileSystem>(
     pool: &mut CursorPool,
     output: &mut RunOutput<'_, F>,
 ) -> Result<()> {
+    let may_lack_keys = |section: &Section<F>| {
+        !(section.is_compared() || section.has_all_keys) || !section.contents().is_intact(range)
+    };
+    if sections.iter().any(may_lack_keys) {
+        output.writer.mark_missing_keys();
+    }
     let part_count = (2 * sum_disk_bytes(sections)).div_ceil(MAX_RETAINED_BYTES as u64).max(1);
     let mut first = range.first;
     loop {
@@ -208,11 +214,32 @@ fn merge_range<F: FileSystem>(
         let part = HashRange { first, last };
         merge_part(sections, part, is_complete, pool, output)?;
         merge_part(sections, part, is_complete, pool, &mut ExpectedOutput(&mut output.writer))?;
+        if !is_complete {
+            expect_keys(sections, part, pool, &mut output.writer)?;
+        }
         if last == range.last {
             return Ok(());
         }
         first = last + 1;
     }
+}
+
+fn expect_keys<F: FileSystem>(
+    sections: &[Section<F>],
+    range: HashRange,
+    pool: &mut CursorPool,
+    writer: &mut RunWriter<F>,
+) -> Result<()> {
+    for section in sections {
+        let mut cursor = pool.open(section.clone(), Selection::Range(range))?;
+        while cursor.head().is_some_and(|head| head.index_key.key_hash <= range.last) {
+            let (key_hash, key) = (cursor.effect().key_hash, cursor.effect().key.to_vec());
+            writer.expect_key(key_hash);
+            cursor.skip_key(key_hash, &key)?;
+        }
+        pool.release(cursor);
+    }
+    Ok(())
 }
 
 fn merge_part<F: FileSystem>(

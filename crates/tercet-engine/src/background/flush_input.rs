@@ -1,6 +1,6 @@
 //! Turns one slot's unflushed records into a section.
 
-use tercet_data::effect::EffectClass;
+use tercet_data::effect::{EffectClass, decode_effects};
 use tercet_log::{Record, Slot};
 
 use crate::catalog::StoredSlot;
@@ -138,6 +138,10 @@ fn write_section<F: FileSystem>(
     write_result?;
     reduce_result.map_err(convert_error)?;
     sort_effects()?.reduce(&mut |effect| writer.expect_effect(effect)).map_err(convert_error)?;
+    for effect in records.iter().flat_map(|record| decode_effects(&record[Record::HEADER_LENGTH..]))
+    {
+        writer.expect_key(effect.map_err(convert_error)?.key_hash);
+    }
     if supersedes_sections || !writer.is_section_empty() {
         writer.finish_section(header);
     }

@@ -1,7 +1,7 @@
 //! Reads a small part of one key without blocking: the caller performs the disk reads.
 //!
 //! The in-memory indexes determine the blocks, so most fetches need one read. A fetch that is large,
-//! or that meets any error, gives up. The caller then uses a [`Scanner`](super::Scanner), which
+//! or that meets any error, gives up. The caller then uses a [`Scanner`], which
 //! handles and reports every case.
 
 use std::ops::{ControlFlow, Range};
@@ -11,8 +11,9 @@ use tercet_data::effect::{Effect, EffectClass};
 use tercet_log::message::ReadItem;
 use tercet_log::{EpochHistory, HashRange, Lsn, Slot};
 
-use super::ScanRequest;
 use super::output::ItemOutput;
+use super::{ScanRequest, ScanSnapshot, Scanner};
+use crate::confirmation::find_confirmed_lsn;
 use crate::engine::Engine;
 use crate::fs::{AlignedBuffer, File, FileSystem, PAGE_SIZE};
 use crate::merge::merge_cursors;
@@ -68,13 +69,17 @@ impl<F: FileSystem> Engine<F> {
             return None;
         };
         let max_bytes = MAX_BLOCK_COUNT * self.shared.config.block_bytes as u64;
-        let select_parts = |sections: &[_]| plan_parts(sections, key_hash, key, member_range);
+        let select_parts = |sections: &[_]| {
+            let parts = plan_parts(sections, key_hash, key, member_range);
+            (parts, find_confirmed_lsn(sections, selection.key_range()))
+        };
         let snapshot = self.create_snapshot(&request, select_parts).ok()?;
+        let is_confirmed = self.is_snapshot_confirmed(&snapshot, snapshot.sections.1);
         if !snapshot.memtable.is_lookup_within(selection, max_bytes) {
             return None;
         }
         let sorted = snapshot.memtable.sort_effects(snapshot.lsn, selection).ok()?;
-        let parts = if sorted.is_complete { Parts::new() } else { snapshot.sections };
+        let parts = if sorted.is_complete { Parts::new() } else { snapshot.sections.0 };
         let read_bytes: u64 = parts.iter().map(|part| part.extent.end - part.extent.start).sum();
         if read_bytes > max_bytes
             || sorted.iterate_effects().any(|effect| effect.get_padded_length() > max_bytes)
@@ -91,7 +96,7 @@ impl<F: FileSystem> Engine<F> {
             max_key_bytes: request.max_key_bytes,
             max_bytes,
             lsn: snapshot.lsn,
-            is_confirmed: snapshot.is_confirmed,
+            is_confirmed,
             history: snapshot.history,
             unflushed_effects,
             parts,
@@ -99,6 +104,14 @@ impl<F: FileSystem> Engine<F> {
             pending_count: 0,
             has_failed: false,
         })
+    }
+}
+
+impl<F: FileSystem> Scanner<F> {
+    /// Like [`Fetch::is_confirmed`], for a scan of `selection`.
+    pub fn is_confirmed(&self, snapshot: &ScanSnapshot<F>, selection: Selection<'_>) -> bool {
+        let confirmed_lsn = find_confirmed_lsn(&snapshot.0.sections, selection.key_range());
+        self.engine.is_snapshot_confirmed(&snapshot.0, confirmed_lsn)
     }
 }
 

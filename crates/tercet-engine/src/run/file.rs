@@ -97,6 +97,8 @@ pub struct Run<F: FileSystem> {
     /// The run has an old format, or its metadata on disk is corrupt, so compaction must copy the
     /// live sections.
     pub needs_rewrite: AtomicBool,
+    /// This process wrote the run, and found each key of its inputs in its filters.
+    pub has_all_keys: AtomicBool,
     pub file: F::File,
     pub counters: Arc<Counters>,
 }
@@ -116,11 +118,13 @@ impl<F: FileSystem> Run<F> {
             live_bytes: SharedU64::default(),
             is_staged: AtomicBool::new(false),
             needs_rewrite: AtomicBool::new(false),
+            has_all_keys: AtomicBool::new(false),
             file,
             counters,
         };
         run.load_metadata()?;
         run.directory.shrink_to_fit();
+        run.directory.iter_mut().for_each(|(_, contents)| contents.set_checksums());
         run.section_bytes =
             run.directory.iter().map(|(_, contents)| contents.get_disk_bytes()).sum();
         Ok(Arc::new(run))

@@ -79,6 +79,7 @@ pub fn convert_directory<F: FileSystem>(
             LargeKey { hash, byte_count, first_block, member_fences, ..LargeKey::default() }
         };
         let contents = SectionContents {
+            checksum: 0,
             data_offset: stored.data_offset,
             data_length: stored.data_length,
             uncompressed_bytes: stored.uncompressed_bytes,

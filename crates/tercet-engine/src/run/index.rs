@@ -4,11 +4,13 @@
 //! hash and a bit that is set unless the next block starts with the same prefix (4 bytes), then the
 //! block's end offset in the section (5).
 
+use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tercet_data::effect::ElementCounts;
 use tercet_log::HashRange;
+use xxhash_rust::xxh3::Xxh3Default;
 
 use super::Section;
 use crate::format::read_u32;
@@ -98,9 +100,19 @@ pub struct LargeKey {
     /// For each block that ends with an effect of the key, the prefix of that effect's member hash,
     /// or 0. Empty if they are unknown.
     pub member_fences: Box<[u32]>,
+    /// Detects damage in memory.
+    #[serde(skip)]
+    pub checksum: u64,
 }
 
 impl LargeKey {
+    pub(super) fn compute_checksum(&self) -> u64 {
+        let mut hasher = Xxh3Default::new();
+        (self.hash, self.byte_count, self.has_replacement, self.first_block).hash(&mut hasher);
+        (&self.name, &self.key_effects, &self.member_fences).hash(&mut hasher);
+        hasher.finish()
+    }
+
     /// The indexes of the blocks that can hold a member of `member_range`. The key-level effects
     /// count as members with the hash 0.
     pub fn find_member_blocks(&self, member_range: HashRange) -> Option<Range<usize>> {

@@ -16,6 +16,7 @@ mod writer;
 
 use std::ops::{Deref, Range};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 pub use cursor::{Cursor, CursorPool, SlotPlan};
 pub use file::{MAX_RETAINED_BYTES, ReadBuffer, Run};
@@ -27,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use tercet_log::{HashRange, Lsn, Slot};
 use tercet_prefetch::PrefetchQueue;
 pub use writer::RunWriter;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::fs::FileSystem;
 
@@ -80,9 +82,46 @@ pub struct SectionContents {
     pub filter: Range<u32>,
     /// In ascending order of hash.
     pub large_keys: Box<[LargeKey]>,
+    /// Detects damage in memory. It covers the number of large keys, which have checksums of their own.
+    #[serde(skip)]
+    pub checksum: u64,
+}
+
+fn compute_word_checksum<const N: usize>(words: [u64; N]) -> u64 {
+    xxh3_64(words.map(u64::to_le_bytes).as_flattened())
+}
+
+fn pack_range(range: &Range<u32>) -> u64 {
+    u64::from(range.start) << 32 | u64::from(range.end)
 }
 
 impl SectionContents {
+    fn compute_checksum(&self) -> u64 {
+        compute_word_checksum([
+            self.data_offset,
+            self.data_length,
+            self.key_count,
+            self.replacement_count,
+            pack_range(&self.fences),
+            pack_range(&self.filter),
+            self.large_keys.len() as u64,
+        ])
+    }
+
+    fn set_checksums(&mut self) {
+        self.checksum = self.compute_checksum();
+        self.large_keys.iter_mut().for_each(|key| key.checksum = key.compute_checksum());
+    }
+
+    /// Whether the parts that a read of `key_range` uses are undamaged in memory.
+    pub fn is_intact(&self, key_range: HashRange) -> bool {
+        let start = self.large_keys.partition_point(|key| key.hash < key_range.first);
+        self.checksum == self.compute_checksum()
+            && (self.large_keys[start..].iter())
+                .take_while(|key| key.hash <= key_range.last)
+                .all(|key| key.checksum == key.compute_checksum())
+    }
+
     pub fn data_end(&self) -> u64 {
         self.data_offset + self.data_length
     }
@@ -118,11 +157,37 @@ pub struct Section<F: FileSystem> {
     index: usize,
     /// A copy of `contents().filter`, which spares a fetch one cache miss per section.
     filter: Range<u32>,
+    /// The LSN of the first state with this section that a peer has confirmed, or `Lsn::MAX`.
+    pub confirmed_lsn: Lsn,
+    /// The filter is known to have every key of the section's inputs.
+    pub has_all_keys: bool,
 }
 
 impl<F: FileSystem> Section<F> {
     pub fn new(run: &Arc<Run<F>>, index: usize) -> Self {
-        Self { run: run.clone(), index, filter: run.directory[index].1.filter.clone() }
+        let filter = run.directory[index].1.filter.clone();
+        let has_all_keys = run.has_all_keys.load(Ordering::Relaxed);
+        Self { run: run.clone(), index, filter, confirmed_lsn: Lsn::MAX, has_all_keys }
+    }
+
+    pub fn get_id(&self) -> (u64, usize) {
+        (self.run.id, self.index)
+    }
+
+    pub fn is_compared(&self) -> bool {
+        self.confirmed_lsn != Lsn::MAX
+    }
+
+    /// Of this reference, without following it.
+    #[inline]
+    pub fn compute_checksum(&self) -> u64 {
+        compute_word_checksum([
+            Arc::as_ptr(&self.run).addr() as u64,
+            self.index as u64,
+            pack_range(&self.filter),
+            self.confirmed_lsn,
+            self.has_all_keys.into(),
+        ])
     }
 
     #[inline]
@@ -201,7 +266,7 @@ impl<F: FileSystem> Section<F> {
     }
 
     pub fn is_same(&self, other: &Self) -> bool {
-        (self.run.id, self.index) == (other.run.id, other.index)
+        self.get_id() == other.get_id()
     }
 
     pub fn covers(&self, other: &Self) -> bool {
@@ -219,7 +284,7 @@ impl<F: FileSystem> Section<F> {
 
 impl<F: FileSystem> Clone for Section<F> {
     fn clone(&self) -> Self {
-        Self { run: self.run.clone(), index: self.index, filter: self.filter.clone() }
+        Self { run: self.run.clone(), filter: self.filter.clone(), ..*self }
     }
 }
 

@@ -3,12 +3,17 @@
 //!
 //! The writer's caller computes each section's effects a second time. The verifier compares them with
 //! what it decodes from the checksummed blocks, and builds a second index from those.
+//!
+//! Both computations can go wrong in the same way, so a second replica confirms the section's keys
+//! until it has been compared. A key that both have lost would escape that. The caller therefore also
+//! lists the keys of its inputs, without reducing them.
 
 use tercet_data::effect::{Effect, decode_effects};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::block::{get_contents, is_block_valid};
 use super::file::Directory;
+use super::filter::{FilterEntry, KeyContent};
 use super::section_builder::SectionBuilder;
 use super::{Run, SectionHeader};
 use crate::fs::FileSystem;
@@ -22,6 +27,11 @@ pub struct RunVerifier {
     directory: Directory,
     scratch: Vec<u8>,
     has_difference: bool,
+    is_complete: bool,
+    /// Of the current section. A complete one has no filter, so it keeps only the first.
+    input_key_hashes: Vec<u64>,
+    /// Of all sections so far.
+    pub has_all_keys: bool,
 }
 
 impl RunVerifier {
@@ -34,6 +44,9 @@ impl RunVerifier {
             directory: Vec::new(),
             scratch: Vec::new(),
             has_difference: false,
+            is_complete: false,
+            input_key_hashes: Vec::new(),
+            has_all_keys: true,
         }
     }
 
@@ -41,6 +54,19 @@ impl RunVerifier {
         self.section.reset(data_offset, is_complete);
         self.expected_hash.reset();
         self.written_hash.reset();
+        self.is_complete = is_complete;
+        self.input_key_hashes.clear();
+    }
+
+    #[inline]
+    pub fn expect_key(&mut self, key_hash: u64) {
+        if self.input_key_hashes.last().is_none_or(|&last| last != key_hash && !self.is_complete) {
+            self.input_key_hashes.push(key_hash);
+        }
+    }
+
+    pub fn has_input_keys(&self) -> bool {
+        !self.input_key_hashes.is_empty()
     }
 
     #[inline]
@@ -74,7 +100,15 @@ impl RunVerifier {
 
     pub fn finish_section(&mut self, header: SectionHeader) {
         self.has_difference |= !self.has_expected_effects();
-        self.directory.push((header, self.section.finish(&mut self.index)));
+        let mut contents = self.section.finish(&mut self.index);
+        let filter = &self.index[contents.filter.start as usize..contents.filter.end as usize];
+        self.has_all_keys &= self.input_key_hashes.iter().all(|&key_hash| {
+            [KeyContent::Replacement, KeyContent::Update]
+                .into_iter()
+                .any(|content| FilterEntry::for_key(key_hash, content).may_be_in(filter))
+        });
+        contents.set_checksums();
+        self.directory.push((header, contents));
     }
 
     /// Whether all sections were as expected, and `run`, which was opened from the disk, indexes them.

@@ -1,4 +1,5 @@
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tercet_data::effect::Effect;
 
@@ -93,9 +94,11 @@ impl<F: FileSystem> RunWriter<F> {
         self.directory.len()
     }
 
-    /// Whether no effect was added or expected.
+    /// Whether no effect or key was added or expected.
     pub fn is_section_empty(&self) -> bool {
-        self.section.is_empty() && self.verifier.has_expected_effects()
+        self.section.is_empty()
+            && self.verifier.has_expected_effects()
+            && !self.verifier.has_input_keys()
     }
 
     pub fn end_offset(&self) -> u64 {
@@ -138,6 +141,17 @@ impl<F: FileSystem> RunWriter<F> {
     #[inline]
     pub fn expect_effect(&mut self, effect: Effect<'_>) {
         self.verifier.expect_effect(effect);
+    }
+
+    /// Names a key of the current section's inputs.
+    #[inline]
+    pub fn expect_key(&mut self, key_hash: u64) {
+        self.verifier.expect_key(key_hash);
+    }
+
+    /// States that an input may have lost keys.
+    pub fn mark_missing_keys(&mut self) {
+        self.verifier.has_all_keys = false;
     }
 
     fn finish_block(&mut self, next_key_hash: Option<u64>) {
@@ -213,6 +227,7 @@ impl<F: FileSystem> RunWriter<F> {
         if !self.verifier.accepts_run(&run) {
             return Err(EngineError::FailedVerification { file_name: self.name.clone() });
         }
+        run.has_all_keys.store(self.verifier.has_all_keys, Ordering::Relaxed);
         self.is_finished = true;
         Ok(run)
     }
@@ -229,15 +244,19 @@ impl<F: FileSystem> Drop for RunWriter<F> {
 #[cfg(test)]
 mod tests {
     use tercet_data::effect::EffectEncoder;
+    use tercet_log::{HashRange, Lsn};
 
     use super::*;
+    use crate::confirmation::find_confirmed_lsn;
     use crate::fs::LocalFileSystem;
+    use crate::run::{Section, SectionContents};
+    use crate::slot::SlotData;
     use crate::{Engine, EngineConfig};
 
     type Fault = fn(&mut RunWriter<LocalFileSystem>);
 
     /// Writes a section of one string. `faults` strike before and after it is finished.
-    fn write_run(expected_value: &[u8], faults: [Fault; 2]) -> Result<()> {
+    fn write_run(expected_value: &[u8], faults: [Fault; 2]) -> Result<Arc<Run<LocalFileSystem>>> {
         let directory = tempfile::tempdir().unwrap();
         let fs = LocalFileSystem::new(&directory).unwrap();
         let (engine, _) = Engine::open(fs, EngineConfig::minimal(), 1).unwrap();
@@ -253,7 +272,60 @@ mod tests {
         faults[0](&mut writer);
         writer.finish_section(SectionHeader::default());
         faults[1](&mut writer);
-        writer.finish(&mut |_| {}).map(drop)
+        writer.finish(&mut |_| {})
+    }
+
+    #[test]
+    fn key_that_both_computations_have_lost_is_unconfirmed() {
+        let none: Fault = |_| {};
+        let cases: [(Fault, _); 2] =
+            [(|writer| writer.expect_key(1), 0), (|writer| writer.expect_key(1 << 60), Lsn::MAX)];
+        for (fault, expected_lsn) in cases {
+            let run = write_run(b"value", [fault, none]).unwrap();
+            let sections = Vec::from_iter(run.get_sections());
+            let key_range = HashRange { first: 1 << 60, last: 1 << 60 };
+            assert_eq!(find_confirmed_lsn(&sections, key_range), expected_lsn);
+        }
+    }
+
+    #[test]
+    fn directory_entry_that_was_damaged_in_memory_is_unconfirmed() {
+        let faults: [fn(&mut SectionContents); 5] = [
+            |_| {},
+            |contents| contents.fences.end ^= 8,
+            |contents| contents.replacement_count ^= 1,
+            |contents| contents.large_keys[0].key_effects.as_mut().unwrap()[0] ^= 1,
+            |contents| contents.large_keys[0].first_block ^= 1,
+        ];
+        for (index, fault) in faults.into_iter().enumerate() {
+            let track_key: Fault = |writer| writer.track_keys([1].into_iter());
+            let mut run = write_run(b"value", [track_key, |_| {}]).unwrap();
+            fault(&mut Arc::get_mut(&mut run).unwrap().directory[0].1);
+            let mut sections = Vec::from_iter(run.get_sections());
+            sections[0].confirmed_lsn = 0;
+            let lsn = find_confirmed_lsn(&sections, HashRange { first: 1, last: 1 });
+            assert_eq!(lsn == 0, index == 0, "case {index}");
+        }
+    }
+
+    #[test]
+    fn section_list_that_was_damaged_in_memory_is_detected() {
+        let run = write_run(b"value", [|_| {}, |_| {}]).unwrap();
+        let faults: [fn(&mut Vec<Section<LocalFileSystem>>); 4] = [
+            |sections| sections.clear(),
+            |sections| sections[0].index ^= 1,
+            |sections| sections[0].filter.start ^= 32,
+            |sections| sections[0].confirmed_lsn ^= 1,
+        ];
+        for (index, fault) in faults.into_iter().enumerate() {
+            let mut data = SlotData::new();
+            (0..2).for_each(|_| data.insert_section(Section::new(&run, 0)));
+            data.confirm_sections(0, |_| true);
+            assert!(data.has_intact_sections());
+            fault(data.get_sections_mut());
+            data.confirm_sections(0, |_| true);
+            assert!(!data.has_intact_sections(), "case {index}");
+        }
     }
 
     #[test]

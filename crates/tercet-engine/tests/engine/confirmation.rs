@@ -38,15 +38,92 @@ fn recovered_slot_is_confirmed_by_a_comparison_of_all_its_records() {
 
     let mut node = open_node(&disk);
     assert!(!is_fetch_confirmed(&node, Lsn::MAX));
-    node.engine.confirm_slot(open_snapshot(&node, 2).get_compared_state());
-    assert_eq!(node.engine.list_unconfirmed_slots(), [(1, 0), (2, 0)]);
-    node.engine.confirm_slot(open_snapshot(&node, 3).get_compared_state());
+    node.engine.confirm_slot(&open_snapshot(&node, 2).get_compared_state());
+    assert_eq!(list_pending_slots(&node), [1, 2]);
+    node.engine.confirm_slot(&open_snapshot(&node, 3).get_compared_state());
     assert!(is_fetch_confirmed(&node, 3) && !is_fetch_confirmed(&node, 2));
 
     node.commit(1, [encode_set("key", b"3")]).unwrap();
-    node.flush();
     assert!(is_fetch_confirmed(&node, Lsn::MAX));
-    assert_eq!(node.engine.list_unconfirmed_slots(), [(2, 0)]);
+    node.flush();
+    assert_eq!(list_pending_slots(&node), [2]);
+}
+
+fn list_pending_slots(node: &Node) -> Vec<u16> {
+    let slots = node.engine.measure_unconfirmed_slots().into_iter();
+    slots.filter(|slot| slot.is_pending).map(|slot| slot.slot).collect()
+}
+
+fn confirm_slot(node: &Node) {
+    node.engine.confirm_slot(&open_snapshot(node, Lsn::MAX).get_compared_state());
+}
+
+fn flush_only(node: &Node) {
+    node.engine.request_flush();
+    node.engine.run_flush_step(&mut |_| {}).unwrap();
+}
+
+#[test]
+fn flush_makes_only_its_own_keys_unconfirmed_until_they_are_compared() {
+    let mut node = open_node(&SimulatedDisk::new(0));
+    node.commit(1, [encode_set("key", b"1")]).unwrap();
+    flush_only(&node);
+    assert!(!is_fetch_confirmed(&node, Lsn::MAX));
+    confirm_slot(&node);
+    node.commit(1, [encode_set("other", b"1")]).unwrap();
+    flush_only(&node);
+    assert!(is_fetch_confirmed(&node, Lsn::MAX));
+    let scanner = node.engine.create_scanner(Default::default());
+    assert!(!scanner.is_confirmed(&open_snapshot(&node, Lsn::MAX), Selection::ALL));
+
+    node.commit(1, [encode_set("key", b"2")]).unwrap();
+    let unflushed_state = open_snapshot(&node, Lsn::MAX).get_compared_state();
+    flush_only(&node);
+    node.engine.confirm_slot(&unflushed_state);
+    assert!(!is_fetch_confirmed(&node, Lsn::MAX));
+
+    // This record hides the flushed value from the comparison.
+    node.commit(1, [encode_set("key", b"3")]).unwrap();
+    confirm_slot(&node);
+    let lsn = open_snapshot(&node, Lsn::MAX).lsn();
+    assert!(is_fetch_confirmed(&node, lsn) && !is_fetch_confirmed(&node, lsn - 1));
+    assert_eq!(node.engine.measure_unconfirmed_slots(), []);
+}
+
+#[test]
+fn compaction_of_confirmed_sections_is_unconfirmed() {
+    let config = EngineConfig { checkpoint_min_tail_bytes: u64::MAX, ..EngineConfig::default() };
+    let mut node = TestNode::open(SimulatedDisk::new(0).mount(), config).unwrap();
+    for round in 0..20 {
+        node.commit(1, [encode_set("key", &generate_bytes(round, 1000))]).unwrap();
+        flush_only(&node);
+    }
+    let state = open_snapshot(&node, Lsn::MAX).get_compared_state();
+    node.engine.confirm_slot(&state);
+    assert!(is_fetch_confirmed(&node, Lsn::MAX));
+    node.run_background_steps().unwrap();
+    assert!(node.engine.get_statistics().merge_count > 0);
+    node.engine.confirm_slot(&state);
+    assert!(!is_fetch_confirmed(&node, Lsn::MAX));
+}
+
+#[test]
+fn slot_is_compared_once_a_quarter_of_it_is_unconfirmed() {
+    let mut node = open_node(&SimulatedDisk::new(0));
+    let mut write_keys = |indexes: std::ops::Range<u64>, is_compared| {
+        let encode = |index: u64| encode_set(&index.to_string(), &generate_bytes(index, 1000));
+        node.commit(1, indexes.map(encode)).unwrap();
+        flush_only(&node);
+        let slot_counts = [0, 1 << 20].map(|bytes| node.engine.plan_comparisons(1, bytes).len());
+        if is_compared {
+            confirm_slot(&node);
+        }
+        slot_counts
+    };
+    assert_eq!(write_keys(0..100, true), [1, 1]);
+    assert_eq!(write_keys(100..130, false), [0, 1]);
+    assert_eq!(write_keys(130..140, true), [1, 1]);
+    assert_eq!(write_keys(0..0, false), [0, 0]);
 }
 
 #[test]
@@ -58,7 +135,7 @@ fn comparison_of_replaced_contents_does_not_confirm_a_snapshot() {
     builder.add_effects(1, &encode_set("key", b"2")).unwrap();
     builder.finish_slot(1, 2, node.engine.get_log_state(1).history).unwrap();
     node.writer.install_snapshot(&builder.finish().unwrap(), &[1]).unwrap();
-    node.engine.confirm_slot(old_state);
+    node.engine.confirm_slot(&old_state);
     assert!(!is_fetch_confirmed(&node, Lsn::MAX));
 }
 
@@ -236,8 +313,6 @@ fn wrong_value_under_a_valid_checksum_is_not_confirmed() {
     fetch.read_blocking();
     let wrong_item =
         ReadItem::Effects { slot: 1, effects: encode_set("gold", b"9000-coins").into() };
-    let is_served =
-        fetch.is_confirmed() && fetch.finish().is_some_and(|items| items[0] == wrong_item);
-    let outcome = (!is_served).then_some(());
-    tercet_testkit::expect_known_failure(outcome.ok_or("the wrong value is served".into()));
+    assert!(!fetch.is_confirmed());
+    assert_eq!(fetch.finish().unwrap()[0], wrong_item);
 }

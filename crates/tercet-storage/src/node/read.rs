@@ -317,7 +317,8 @@ pub(super) fn send_snapshot<F: FileSystem>(
     scanner: &mut Scanner<F>,
     writer: &mut ResponseWriter<'_>,
 ) -> tercet_engine::Result<()> {
-    writer.is_confirmed = operation.is_bounded_fetch() && snapshot.is_confirmed();
+    writer.is_confirmed =
+        operation.is_bounded_fetch() && scanner.is_confirmed(&snapshot, scan.selection);
     // A read of one key stops at its last replacement, where that of a range needs every section.
     let newest_key = match (operation, scan.selection) {
         (ReadOperation::ScanRanges { .. }, Selection::Range(range)) => {

@@ -5,7 +5,8 @@
 //! disagrees, the other peer decides. The keys are sent unconfirmed only if this may be the last
 //! copy: one peer lacks the slot's contents and the other gives no digests, or both are down.
 //!
-//! A comparison of a whole slot confirms it, and a compute node's reads then need no peer.
+//! A comparison of a whole slot confirms its sections, and a compute node's reads of them then need
+//! no peer.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::ControlFlow;
@@ -118,7 +119,7 @@ struct Verifier<'a> {
     reader: &'a mut dyn PeerReader,
     /// Of the current target. Those of a request differ only in their range.
     selection: &'a ReadSelection,
-    /// The current target and the next ones, which have the same peers.
+    /// The current target and the next ones that need a peer, which have the same peers.
     batch: VecDeque<(Slot, LogPosition, HashRange)>,
     /// By peer, the target of the batch whose digests it sends next.
     requested_slots: BTreeMap<NodeId, (Slot, LogPosition, HashRange)>,
@@ -137,6 +138,11 @@ struct Verifier<'a> {
 }
 
 impl Verifier<'_> {
+    fn is_next_in_batch(&self, (target, selection): &(ReadTarget, ReadSelection)) -> bool {
+        (self.batch.front())
+            .is_some_and(|&(slot, _, range)| (slot, range) == (target.slot, selection.range))
+    }
+
     fn start_slot(&mut self, mut peers: Vec<NodeId>) -> Result<(), ReadError> {
         self.reader.sort_peers(&mut peers);
         peers.sort_by_key(|peer| self.candidates.first() != Some(peer));
@@ -370,7 +376,9 @@ impl<F: FileSystem> StorageNode<F> {
                 Err(error) => writer.add_failure(target.slot, error),
                 Ok(()) => {}
             }
-            verifier.batch.pop_front();
+            if verifier.is_next_in_batch(&targets[0]) {
+                verifier.batch.pop_front();
+            }
             (targets, attempt_count) = (&targets[1..], 0);
         }
     }
@@ -385,18 +393,25 @@ impl<F: FileSystem> StorageNode<F> {
         writer: &mut ResponseWriter<'_>,
     ) -> Result<(), ReadError> {
         let scan = self.admit_scan(&mut self.lock_replica(), &targets[0].0, verifier.selection)?;
-        if verifier.batch.is_empty()
-            && let Purpose::Load(operation) = purpose
-        {
+        let is_in_batch = verifier.is_next_in_batch(&targets[0]);
+        if !is_in_batch && let Purpose::Load(operation) = purpose {
             let snapshot = scanner.open_snapshot(&scan).map_err(convert_error)?;
-            if snapshot.is_confirmed() {
+            if scanner.is_confirmed(&snapshot, scan.selection) {
                 let result = send_snapshot(operation, snapshot, scan, scanner, writer);
                 return result.map_err(|error| writer.handle_error(error));
             }
         }
+        let needs_peer = |(target, selection): &&(ReadTarget, ReadSelection)| {
+            let scan = self.admit_scan(&mut self.lock_replica(), target, selection);
+            !matches!(purpose, Purpose::Load(_))
+                || !scan.is_ok_and(|scan| self.engine.is_confirmation_expected(&scan))
+        };
+        let later_targets = targets[1..].iter().filter(needs_peer);
+        let batch_length = if is_in_batch { 0 } else { MAX_BATCH_SLOT_COUNT };
+        let new_batch = Vec::from_iter(targets[..1].iter().chain(later_targets).take(batch_length));
         let mut replica = self.lock_replica();
         let mut peers = replica.get_peers(scan.slot).to_vec();
-        if verifier.batch.is_empty() {
+        if !is_in_batch {
             let find_position = |(target, selection): &(ReadTarget, ReadSelection)| {
                 let lsn = replica.admit_read(target).ok()?;
                 let epoch =
@@ -407,9 +422,7 @@ impl<F: FileSystem> StorageNode<F> {
                     selection.range,
                 ))
             };
-            verifier
-                .batch
-                .extend(targets.iter().take(MAX_BATCH_SLOT_COUNT).map_while(find_position));
+            verifier.batch = new_batch.into_iter().map_while(find_position).collect();
             verifier.requested_slots.clear();
         }
         let &(_, LogPosition { lsn, .. }, _) = verifier.batch.front().ok_or(ReadError::TooOld)?;
@@ -434,7 +447,7 @@ impl<F: FileSystem> StorageNode<F> {
             let items = items.map_err(|_| ReadError::Unreadable)?;
             let is_compared = !verifier.candidates.is_empty();
             if is_end && is_compared && *verifier.selection == ReadSelection::ALL {
-                self.engine.confirm_slot(state);
+                self.engine.confirm_slot(&state);
             }
             Ok((items, is_compared))
         };

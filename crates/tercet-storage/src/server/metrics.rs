@@ -156,6 +156,7 @@ impl Collector for NodeCollector {
             ("merges", "Merges of runs", engine.merge_count),
             ("checkpoints", "Checkpoint steps", engine.checkpoint_count),
         ];
+        let unconfirmed_slots = server.node.engine().measure_unconfirmed_slots();
         #[rustfmt::skip]
         let gauges = [
             ("member_slots", "Slots of which the node is a replica", slots.member_slot_count.into()),
@@ -165,7 +166,8 @@ impl Collector for NodeCollector {
             ("lagging_slots", "Slots that lack records", slots.lagging_slot_count.into()),
             ("witness_slots", "Lagging slots whose quorum includes this node", slots.witness_slot_count.into()),
             ("corrupt_slots", "Slots that await repair", slots.corrupt_slot_count.into()),
-            ("unconfirmed_slots", "Slots whose reads need a second replica", server.node.engine().list_unconfirmed_slots().len() as u64),
+            ("unconfirmed_slots", "Slots all of whose reads need a second replica", unconfirmed_slots.iter().filter(|slot| slot.is_pending).count() as u64),
+            ("unconfirmed_bytes", "Size of the sections that no peer has confirmed", unconfirmed_slots.iter().map(|slot| slot.unconfirmed_bytes).sum()),
             ("digest_mismatches", "Slots that differed from a peer in the last scrub", status.digest_mismatch_count),
             ("held_bytes", "Bytes of records that wait behind gaps", slots.held_bytes as u64),
             ("memtable_bytes", "Bytes of records in memory", engine.memtable_bytes),

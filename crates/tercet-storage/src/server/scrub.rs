@@ -1,5 +1,5 @@
 //! The scrubber: verifies every block, then compares each slot with the replica in the next zone.
-//! It also has a peer confirm each slot that the node found on its disk or got as a snapshot.
+//! It also has a peer confirm the slots that the node has recovered, received or rewritten.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -27,6 +27,9 @@ pub(super) const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Slots of this size in all are confirmed by one request. The peer does not wait long for the
 /// later ones to be read here, and has not flushed past their positions.
 const CONFIRMATION_BATCH_BYTES: u64 = 4 << 20;
+/// Each round also compares slots of this size in all that are not due, so that a small or idle
+/// node has no unconfirmed keys.
+const OPTIONAL_CONFIRMATION_BYTES: u64 = 32 << 20;
 /// One thread has one read in flight, and waits for its peer between two batches.
 const CONFIRMATION_THREAD_COUNT: usize = 6;
 
@@ -39,24 +42,17 @@ fn create_pacer(server: &Server, flow: Flow) -> Pacer {
 }
 
 pub(super) fn confirm_slots(server: &Server) {
-    let slots = server.node.engine().list_unconfirmed_slots();
-    let thread_count = CONFIRMATION_THREAD_COUNT.min(slots.len());
-    let slots = Mutex::new(slots.into_iter().peekable());
-    let take_batch = || {
-        let (mut slots, mut batch, mut batch_bytes) = (slots.lock(), Vec::new(), 0);
-        while let Some((slot, byte_count)) =
-            slots.next_if(|_| batch_bytes < CONFIRMATION_BATCH_BYTES)
-        {
-            batch.push(slot);
-            batch_bytes += byte_count;
-        }
-        (!batch.is_empty()).then_some(batch)
-    };
+    let engine = server.node.engine();
+    let batches = engine.plan_comparisons(CONFIRMATION_BATCH_BYTES, OPTIONAL_CONFIRMATION_BYTES);
+    let thread_count = CONFIRMATION_THREAD_COUNT.min(batches.len());
+    let batches = Mutex::new(batches.into_iter());
+    let take_batch = || batches.lock().next();
     let confirm_batches = || {
         let _context = server.read_runtime.enter();
         let pacer = create_pacer(server, Flow::Confirmation);
         while let Some(batch) = take_batch() {
             let mut peers = PeerStreams::new(server, ReadClass::Maintenance, pacer.clone());
+            peers.skip_early_hedges();
             server.node.confirm_slots(&batch, pacer.clone(), &mut peers);
         }
     };

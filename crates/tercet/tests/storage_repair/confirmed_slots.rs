@@ -22,6 +22,24 @@ fn wait_for_unconfirmed_slots(cluster: &Cluster, expected_count: u64) {
     }
 }
 
+/// Returns once the node has a run, and no flush is due.
+fn wait_for_flushes(cluster: &Cluster, node: NodeIndex) {
+    wait_for_metric(cluster, node, "run_files", 1);
+    wait_until("the memtable is below its limit", DEFAULT_TIMEOUT, || {
+        read_metric(cluster, node, "memtable_bytes").unwrap() < 1 << 20
+    });
+}
+
+/// Returns once the nodes have flushed generation 0, and have compared the output.
+fn start_confirmed_cluster(builder: ClusterBuilder) -> (Cluster, [NodeIndex; 3]) {
+    let (cluster, nodes) = start_cluster(builder.env("TERCET_SCRUB_INTERVAL", "1s"));
+    nodes.iter().for_each(|&node| wait_for_flushes(&cluster, node));
+    wait_until("the sections are confirmed", DEFAULT_TIMEOUT, || {
+        sum_metric(&cluster, "unconfirmed_bytes") == 0
+    });
+    (cluster, nodes)
+}
+
 /// Reads all keys through a new compute node. Returns the requests to storage for each miss.
 fn measure_requests_per_miss(cluster: &mut Cluster) -> f64 {
     restart_compute_node(cluster);
@@ -40,17 +58,36 @@ fn measure_requests_per_miss(cluster: &mut Cluster) -> f64 {
 #[test]
 fn miss_needs_a_second_replica_only_until_a_restarted_one_is_confirmed() {
     let builder = configure_cluster().compute_nodes(1).env("TERCET_MAX_LOAD_RATE", "1MB");
-    let (mut cluster, nodes) = start_cluster(builder);
+    let (mut cluster, nodes) = start_confirmed_cluster(builder);
     let ratio = measure_requests_per_miss(&mut cluster);
     assert!((0.5..1.5).contains(&ratio), "{ratio} requests per miss in a new cluster");
 
-    for &node in &nodes {
-        cluster.node_mut(node).set_flag("--scrub-interval", "1s");
-        cluster.restart(node);
-    }
+    nodes.iter().for_each(|&node| cluster.restart(node));
     wait_for_unconfirmed_slots(&cluster, 0);
     let ratio = measure_requests_per_miss(&mut cluster);
     assert!((0.5..1.5).contains(&ratio), "{ratio} requests per miss after a restart");
+}
+
+/// A flush that goes wrong in the same way twice leaves such a file.
+#[test]
+fn wrong_output_of_a_flush_is_not_served() {
+    let builder = configure_cluster().compute_nodes(1).env("TERCET_MAX_LOAD_RATE", "1MB");
+    let (mut cluster, [a, ..]) = start_cluster(builder);
+    wait_for_flushes(&cluster, a);
+    let path = list_files(&get_data_directory(&cluster, a), "run-").into_iter().min().unwrap();
+    let mut contents = fs::read(&path).unwrap();
+    // A value ends the first block. The other terms of its checksum stay the same.
+    let block_end = 12 + u32::from_le_bytes(contents[4..8].try_into().unwrap()) as usize;
+    let old_checksum = crc_fast::crc32_iscsi(&contents[4..block_end]);
+    contents[block_end - 1] ^= 1;
+    let difference = old_checksum ^ crc_fast::crc32_iscsi(&contents[4..block_end]);
+    contents.iter_mut().zip(difference.to_le_bytes()).for_each(|(byte, bits)| *byte ^= bits);
+    let file = fs::File::options().write(true).open(path).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &contents[..block_end], 0).unwrap();
+    file.sync_all().unwrap();
+    restart_compute_node(&mut cluster);
+    verify_generation(&cluster, 0);
+    wait_for_metric(&cluster, a, "repaired_slots_total", 1);
 }
 
 #[test]
@@ -69,7 +106,7 @@ fn snapshot_that_two_replicas_agree_on_is_confirmed_at_once() {
 
 #[test]
 fn successors_and_handoff_targets_read_a_confirmed_slot_without_a_peer() {
-    let (cluster, nodes) = start_cluster(configure_cluster().compute_nodes(1));
+    let (cluster, nodes) = start_confirmed_cluster(configure_cluster().compute_nodes(1));
     let wire = WireClient::connect(&cluster);
     let topology = wire.read_topology();
     // Otherwise the peers would be recorded as down.
