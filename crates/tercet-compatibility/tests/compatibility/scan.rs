@@ -45,7 +45,9 @@ fn scan_iter_with_one_page_for_each_node_is_complete_after_a_drain() {
         let mut connection = Connection::open(&address).unwrap();
         wait_until("one page covers the node", DEFAULT_TIMEOUT, || {
             let reply = connection.call(["SCAN", "0", "COUNT", "1000"]);
-            reply.as_array().is_some_and(|reply| reply[0].as_str() == Some("0"))
+            // The cursor after a complete first page is in the last slot.
+            let cursor = reply.as_array().and_then(|reply| reply[0].as_integer());
+            cursor.is_some_and(|cursor| cursor % 16_384 == 16_383)
         });
     }
     let pid = start_paused_scan(&mut cluster, &mut command);

@@ -49,7 +49,8 @@ fn nodes_together_list_each_key_once() {
         set_count += scan_keys(&mut client, "TYPE set COUNT 5000").len();
         match_count += scan_keys(&mut client, "MATCH {dense}1? COUNT 100").len();
         all_keys.extend(keys);
-        client.assert_replies("FLUSHALL\nDBSIZE\nRANDOMKEY\nSCAN 0", "+OK | 0 | null | ['0', []]");
+        client.assert_replies("FLUSHALL\nDBSIZE\nRANDOMKEY", "+OK | 0 | null");
+        assert_eq!(scan_keys(&mut client, "COUNT 10"), [""; 0]);
     }
     all_keys.sort();
     assert_eq!(all_keys, Vec::from_iter(expected));

@@ -101,10 +101,11 @@ fn owner_answers_what_a_follower_cannot() {
         ("EVAL_RO \"redis.call('GET', 'a') return #redis.call('TIME')\" 1 a", "2"),
         ("DBSIZE", "4"),
         ("EVAL_RO \"return redis.call('GET', 'a')\" 0", "'1'"),
-        ("KEYS a\nSCAN 0 MATCH a COUNT 100000", "['a'] | ['0', ['a']]"),
+        ("KEYS a\nSCAN 0 MATCH a COUNT 100000", "['a'] | [..."),
     ] {
         assert!(shard.check_forwarding(commands, expected), "{commands}");
     }
+    assert_eq!(crate::keyspace::scan_keys(&mut shard.follower, "MATCH a COUNT 100000"), ["a"]);
     assert_eq!(shard.follower.read_info_counter("total_error_replies"), 0);
 
     // These need state on the owner, so the client must go there itself.
@@ -247,7 +248,7 @@ fn reads_are_atomic_and_monotonic_while_the_slot_is_written_and_moves() {
             check_reads(&mut follower);
         }
     });
-    Client::connect(&address).assert_replies("SCAN 0 COUNT 100000", "['0', ...");
+    crate::keyspace::scan_keys(&mut Client::connect(&address), "COUNT 100000");
 }
 
 #[test]

@@ -191,7 +191,17 @@ fn scan_of_redis_py_is_complete_if_the_first_calls_reach_the_last_slots() {
 
 #[test]
 fn scan_of_an_unnamed_client_is_complete_if_the_first_calls_reach_the_last_slots() {
-    expect_known_failure(match count_keys_missed_after_first_calls("") {
+    assert_eq!(count_keys_missed_after_first_calls(""), 0);
+}
+
+#[test]
+fn scan_is_complete_if_the_client_drops_a_failed_node_after_finishing_the_others() {
+    let (cluster, expected) = start_with_keys();
+    let addresses = cluster.get_addresses(Role::Compute);
+    let read_node = |address: &String| NodeScan::open(address).read_rest();
+    let actual = Keys::from_iter(addresses[..2].iter().flat_map(read_node));
+    cluster.kill(cluster.find_nodes(Role::Compute)[2]);
+    expect_known_failure(match expected.difference(&actual).count() {
         0 => Ok(()),
         missing_count => Err(format!("SCAN omitted {missing_count} keys")),
     });

@@ -78,6 +78,10 @@ impl Cursor {
         start
     }
 
+    fn move_to_end(self) -> Self {
+        Self { slot: SlotRange::ALL.last, key_hash: u64::MAX, ..self }
+    }
+
     fn encode(self) -> u64 {
         let minute = u64::from(self.start_minute % MINUTE_COUNT);
         let position = minute << CURSOR_BITS | self.key_hash >> (u64::BITS - CURSOR_BITS);
@@ -217,9 +221,13 @@ impl ServerContext<'_> {
         let result = Box::pin(self.scan_slots(slots, &mut call, &mut traversal)).await;
         let mut is_complete = result == Ok(ControlFlow::Continue(()));
         if is_complete && encoded_cursor == 0 && self.needs_second_call() {
-            // While the application consumes first pages, a node can leave the client's map.
-            // `scan_iter` then raises KeyError if that node has returned a cursor.
-            (call.cursor, call.keys) = (call.cursor.move_to_start(), KeyArray::default());
+            if self.session.client.get_profile().drops_failed_node_in_scan {
+                // While the application consumes first pages, a node can leave redis-py's map.
+                // `scan_iter` then raises KeyError if that node has returned a cursor.
+                (call.cursor, call.keys) = (call.cursor.move_to_start(), KeyArray::default());
+            } else {
+                call.cursor = call.cursor.move_to_end();
+            }
             is_complete = false;
         }
         self.finish_traversal(traversal, Access::Read, result.map(drop)).await?;
@@ -278,12 +286,10 @@ impl ServerContext<'_> {
         Ok(())
     }
 
-    /// redis-py drops a failed node during its first round of calls, and keeps the other nodes'
+    /// A client may drop a failed node during its first round of calls, and keep the other nodes'
     /// replies. Only a later call can list the slots that this node has taken over by then.
     fn needs_second_call(&self) -> bool {
-        self.origin == Origin::Client
-            && self.session.client.get_profile().drops_failed_node_in_scan
-            && self.node.has_peer_with_slots()
+        self.origin == Origin::Client && self.node.has_peer_with_slots()
     }
 
     /// Breaks if some of `slots` remain for another call.
