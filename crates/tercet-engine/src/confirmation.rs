@@ -121,6 +121,11 @@ impl<F: FileSystem> Engine<F> {
         batches.into_iter().map(|batch| batch.slots).collect()
     }
 
+    /// See [`UnconfirmedSlot::is_pending`].
+    pub fn is_slot_pending(&self, slot: Slot) -> bool {
+        matches!(self.shared.slots.lock_sections(slot).confirmation, Confirmation::Pending(_))
+    }
+
     /// Predicts whether a snapshot for `request` will be confirmed.
     pub fn is_confirmation_expected(&self, request: &ScanRequest<'_>) -> bool {
         let (data, lsn) = (self.shared.slots.lock_sections(request.slot), request.commit_lsn);

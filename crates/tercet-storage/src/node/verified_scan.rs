@@ -3,7 +3,8 @@
 //!
 //! The peer reads the same selection at the same LSN, and sends a digest of each key. If it
 //! disagrees, the other peer decides. The keys are sent unconfirmed only if this may be the last
-//! copy: one peer lacks the slot's contents and the other gives no digests, or both are down.
+//! copy: one peer lacks the slot's contents and the other gives no digests, or both are down. A slot
+//! that was recovered from the disk must then still equal a lagging peer's at that peer's LSN.
 //!
 //! A comparison of a whole slot confirms its sections, and a compute node's reads of them then need
 //! no peer.
@@ -19,7 +20,7 @@ use tercet_engine::{Pacer, ScanRequest, Scanner};
 use tercet_log::message::{
     KeyDigest, ReadError, ReadItem, ReadOperation, ReadSelection, ReadTarget,
 };
-use tercet_log::{HashRange, LogPosition, NodeId, Slot};
+use tercet_log::{HashRange, LogPosition, Lsn, NodeId, Slot};
 
 use super::StorageNode;
 use super::read::send_snapshot;
@@ -135,9 +136,28 @@ struct Verifier<'a> {
     delayed_peers: BTreeSet<NodeId>,
     /// The peers that were still behind at their last entry for some slot.
     lagging_peers: BTreeSet<NodeId>,
+    /// One that is behind in the current slot, with its commit LSN.
+    lagging_position: Option<(NodeId, Lsn)>,
 }
 
-impl Verifier<'_> {
+impl<'a> Verifier<'a> {
+    fn new(reader: &'a mut dyn PeerReader) -> Self {
+        Self {
+            reader,
+            selection: const { &ReadSelection::ALL },
+            batch: VecDeque::new(),
+            requested_slots: BTreeMap::new(),
+            candidates: Vec::new(),
+            peer_digests: Default::default(),
+            confirmed_count: 0,
+            has_difference: false,
+            may_be_last_copy: false,
+            delayed_peers: BTreeSet::new(),
+            lagging_peers: BTreeSet::new(),
+            lagging_position: None,
+        }
+    }
+
     fn is_next_in_batch(&self, (target, selection): &(ReadTarget, ReadSelection)) -> bool {
         (self.batch.front())
             .is_some_and(|&(slot, _, range)| (slot, range) == (target.slot, selection.range))
@@ -146,7 +166,7 @@ impl Verifier<'_> {
     fn start_slot(&mut self, mut peers: Vec<NodeId>) -> Result<(), ReadError> {
         self.reader.sort_peers(&mut peers);
         peers.sort_by_key(|peer| self.candidates.first() != Some(peer));
-        (self.confirmed_count, self.has_difference) = (0, false);
+        (self.confirmed_count, self.has_difference, self.lagging_position) = (0, false, None);
         (self.candidates, self.may_be_last_copy) = (peers.repeat(peers.len()), peers.is_empty());
         // An isolated node must fail at once, so that its reader turns to the other two.
         self.candidates.retain(|&peer| peers.len() == 1 || self.reader.is_available(peer));
@@ -160,7 +180,8 @@ impl Verifier<'_> {
         match failure {
             PeerFailure::NoAnswer => return,
             PeerFailure::Refusal(error) => {
-                if matches!(error, ReadError::Behind { .. }) {
+                if let ReadError::Behind { commit_lsn } = error {
+                    self.lagging_position = Some((peer, commit_lsn));
                     if self.candidates.contains(&peer) && !self.lagging_peers.contains(&peer) {
                         self.delayed_peers.insert(peer);
                         return;
@@ -349,20 +370,7 @@ impl<F: FileSystem> StorageNode<F> {
         reader: &mut dyn PeerReader,
         writer: &mut ResponseWriter<'_>,
     ) {
-        let (batch, requested_slots, candidates, peer_digests) = Default::default();
-        let mut verifier = Verifier {
-            reader,
-            selection: const { &ReadSelection::ALL },
-            batch,
-            requested_slots,
-            candidates,
-            peer_digests,
-            confirmed_count: 0,
-            has_difference: false,
-            may_be_last_copy: false,
-            delayed_peers: BTreeSet::new(),
-            lagging_peers: BTreeSet::new(),
-        };
+        let mut verifier = Verifier::new(reader);
         let mut attempt_count = 0;
         while let Some((target, selection)) = targets.first().filter(|_| !writer.is_cancelled) {
             verifier.selection = selection;
@@ -436,6 +444,9 @@ impl<F: FileSystem> StorageNode<F> {
             return Err(ReadError::TooOld);
         }
         verifier.start_slot(peers)?;
+        if verifier.candidates.is_empty() && self.engine.is_slot_pending(scan.slot) {
+            self.compare_with_lagging_peer(scan, scanner, verifier)?;
+        }
         if purpose == Purpose::Confirmation && verifier.candidates.is_empty() {
             return Err(ReadError::Unreadable);
         }
@@ -463,6 +474,37 @@ impl<F: FileSystem> StorageNode<F> {
             result.unwrap_or(ControlFlow::Break(()))
         });
         scan_result.map_err(|error| writer.handle_error(error)).and(result).map(drop)
+    }
+
+    /// Fails if the selection differs from a lagging peer's at that peer's LSN. Nothing is compared if
+    /// this replica has flushed later records of the slot.
+    fn compare_with_lagging_peer(
+        &self,
+        scan: ScanRequest<'_>,
+        scanner: &mut Scanner<F>,
+        outer: &mut Verifier<'_>,
+    ) -> Result<(), ReadError> {
+        let Some((peer, lsn)) = outer.lagging_position else { return Ok(()) };
+        let scan = ScanRequest { max_lsn: lsn, ..scan };
+        let snapshot = scanner.open_snapshot(&scan).map_err(convert_error)?;
+        let epoch =
+            self.lock_replica().get_log(scan.slot).and_then(|log| log.history.find_epoch(lsn));
+        let Some(epoch) = epoch.filter(|_| snapshot.lsn() == lsn) else { return Ok(()) };
+        // The request below replaces that of the batch.
+        outer.requested_slots.remove(&peer);
+        let mut verifier = Verifier { selection: outer.selection, ..Verifier::new(outer.reader) };
+        verifier.batch.push_back((scan.slot, LogPosition { epoch, lsn }, outer.selection.range));
+        if verifier.start_slot(vec![peer]).is_ok() {
+            let mut digester = ItemDigester::new(self.hasher, verifier.selection);
+            let result = scanner.scan_snapshot(snapshot, scan, &mut |item| match verifier
+                .confirm_item(&mut digester, item)
+            {
+                Ok(_) if !verifier.candidates.is_empty() => ControlFlow::Continue(()),
+                _ => ControlFlow::Break(()),
+            });
+            result.map_err(convert_error)?;
+        }
+        if verifier.has_difference { Err(ReadError::Unreadable) } else { Ok(()) }
     }
 
     /// Answers `ReadDigests` for one slot, also if it is disputed.

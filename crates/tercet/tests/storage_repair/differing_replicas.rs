@@ -176,20 +176,52 @@ fn difference_is_not_served_while_a_zone_is_down() {
     assert_refusal(&mut cluster);
 }
 
-#[test]
-fn only_usable_replica_is_not_served_if_it_differs() {
-    let (mut cluster, nodes) = start_changed_cluster("1000-coins", b"9", false);
+/// Changes the first replica, makes the second lag, and stops the third and the compute node.
+fn start_with_one_usable_replica(new_bytes: &[u8]) -> (Cluster, Vec<NodeIndex>) {
+    let (mut cluster, nodes) = start_changed_cluster("1000-coins", new_bytes, false);
     nodes.iter().for_each(|&node| wait_until_ready(&cluster, node));
     cluster.kill(nodes[1]);
     cluster.connect().call_until_success(["SET", "{gold}missed", "1"]);
     cluster.connect().call_until_success(["SET", "{gold}missed", "2"]);
     // Without an owner, the restarted node does not catch up.
-    cluster.kill_nodes(&[cluster.find_nodes(Role::Compute)[0], nodes[2]]);
+    cluster.kill(cluster.find_nodes(Role::Compute)[0]);
     cluster.restart(nodes[1]);
-    let effects = wait_for_value("a scan succeeds", DEFAULT_TIMEOUT, || {
-        Some(scan_slot(&cluster, nodes[0])).filter(|effects| !effects.is_empty())
+    wait_for_metric(&cluster, nodes[1], "member_slots", 16_384);
+    cluster.kill(nodes[2]);
+    (cluster, nodes)
+}
+
+fn wait_for_scan(cluster: &Cluster, node: NodeIndex) -> Vec<u8> {
+    wait_for_value("a scan succeeds", DEFAULT_TIMEOUT, || {
+        Some(scan_slot(cluster, node)).filter(|effects| !effects.is_empty())
+    })
+}
+
+#[test]
+fn only_usable_replica_is_served_if_it_equals_a_lagging_one() {
+    let (cluster, nodes) = start_with_one_usable_replica(b"");
+    assert!(find_bytes(&wait_for_scan(&cluster, nodes[0]), b"1000-coins").is_some());
+}
+
+#[test]
+fn only_usable_replica_is_not_scanned_if_it_differs_from_a_lagging_one() {
+    let (cluster, nodes) = start_with_one_usable_replica(b"9");
+    wait_until("the difference is found", DEFAULT_TIMEOUT, || {
+        assert_eq!(find_bytes(&scan_slot(&cluster, nodes[0]), b"9000-coins"), None);
+        read_metric(&cluster, nodes[0], "corrupt_slots") == Some(1)
     });
-    let symptom = find_bytes(&effects, b"9000-coins").map(|_| "the changed value was read".into());
+}
+
+#[test]
+fn only_usable_replica_is_not_served_if_it_differs() {
+    let (mut cluster, nodes) = start_with_one_usable_replica(b"");
+    // The lagging replica lacks this key.
+    cluster.kill(nodes[0]);
+    change_records(&cluster, nodes[0], b"missed", b'M');
+    cluster.restart(nodes[0]);
+    wait_for_metric(&cluster, nodes[0], "member_slots", 16_384);
+    let effects = wait_for_scan(&cluster, nodes[0]);
+    let symptom = find_bytes(&effects, b"Missed").map(|_| "the changed record was read".into());
     expect_known_failure(symptom.map_or(Ok(()), Err));
 }
 
