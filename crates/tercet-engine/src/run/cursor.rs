@@ -57,7 +57,13 @@ impl CursorPool {
         section: Section<F>,
         selection: Selection<'_>,
     ) -> Result<Cursor<F>> {
-        let mut buffers = match self.buffers.iter().position(|&(id, _)| id == section.run.id) {
+        // A run with several sections of one slot has a buffer for each.
+        let indexes =
+            (0..self.buffers.len()).filter(|&index| self.buffers[index].0 == section.run.id);
+        let offset = section.contents().data_offset;
+        let index =
+            indexes.min_by_key(|&index| !self.buffers[index].1.direct.contains_offset(offset));
+        let mut buffers = match index {
             Some(index) => self.buffers.remove(index).unwrap_or_default().1,
             None if self.buffers.len() >= MAX_POOLED_BUFFER_COUNT => {
                 let (_, mut buffers) = self.buffers.pop_front().unwrap_or_default();

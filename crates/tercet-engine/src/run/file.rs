@@ -73,6 +73,10 @@ impl ReadBuffer {
         self.bytes.len()
     }
 
+    pub fn contains_offset(&self, offset: u64) -> bool {
+        self.range.contains(&offset)
+    }
+
     /// Prepares the buffer for use with another run.
     pub fn invalidate(&mut self) {
         self.range = 0..0;
