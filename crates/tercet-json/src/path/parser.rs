@@ -194,11 +194,12 @@ impl<'a> Parser<'a> {
 
     fn parse_integer(&mut self) -> Result<Option<i64>> {
         let digits = self.take_while(|byte| byte.is_ascii_digit() || byte == b'-');
-        match (digits.as_bytes(), digits.parse()) {
+        match (digits.as_bytes(), digits.parse::<i64>()) {
             ([], _) => Ok(None),
             ([b'0', _, ..] | [b'-', b'0', ..], _) => self.fail("an index without a leading zero"),
-            (_, Ok(number)) if (-MAX_INTEGER..=MAX_INTEGER).contains(&number) => Ok(Some(number)),
-            _ => self.fail("an index of at most 53 bits"),
+            // No array is that long, so the clamp changes no match, and prevents an overflow.
+            (_, Ok(number)) => Ok(Some(number.clamp(-MAX_INTEGER, MAX_INTEGER))),
+            _ => self.fail("an index of at most 64 bits"),
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Serialize, Serializer};
 use tercet_data::AccessError;
-use tercet_data::json::{Budget, PackedValue, Path, Value, Whitespace, format_text};
+use tercet_data::json::{Budget, Collection, PackedValue, Path, Value, Whitespace, format_text};
 use tercet_resp::ReplyWriter;
 
 use super::{
@@ -133,17 +133,19 @@ pub(crate) fn execute_mget(context: &mut Context, arguments: &[&[u8]]) -> Comman
 struct Query {
     /// The type that the command needs, for the error of a legacy path.
     expected_type: &'static str,
-    /// Whether a missing key is an error with a JSONPath. With a legacy path it gives null.
+    /// Whether a missing key is an error with a JSONPath. Otherwise it gives null.
     needs_key: bool,
+    /// The same with a legacy path.
+    needs_legacy_key: bool,
     /// Whether a legacy path without a match is an error. Otherwise it gives null.
     needs_match: bool,
 }
 
 impl Query {
-    const ANY_VALUE: Self = Self { expected_type: "", needs_key: false, needs_match: false };
+    const ANY_VALUE: Self = Self { needs_key: false, ..Self::new("") };
 
     const fn new(expected_type: &'static str) -> Self {
-        Self { expected_type, needs_key: true, needs_match: false }
+        Self { expected_type, needs_key: true, needs_legacy_key: false, needs_match: false }
     }
 
     /// Replies for each match of the path in `arguments[2]`, or for the first of a legacy path.
@@ -159,7 +161,7 @@ impl Query {
         let allowance = Allowance::new(context.spare_bytes, arguments);
         read_document(context, arguments[1], |draft, reply| {
             let Some(root) = draft.get_root() else {
-                if self.needs_key && !path.is_legacy() {
+                if self.needs_key && (self.needs_legacy_key || !path.is_legacy()) {
                     return Err(MISSING_KEY_MESSAGE.into());
                 }
                 reply.write_null();
@@ -226,7 +228,7 @@ pub(crate) fn execute_length(
     arguments: &[&[u8]],
     type_name: &'static str,
 ) -> CommandResult {
-    let query = Query { needs_match: type_name == "string", ..Query::new(type_name) };
+    let query = Query { needs_match: type_name != "object", ..Query::new(type_name) };
     query.execute_count(context, arguments, |value, _| {
         Ok(match value {
             _ if value.type_name() != type_name => None,
@@ -256,7 +258,7 @@ pub(crate) fn execute_arrindex(context: &mut Context, arguments: &[&[u8]]) -> Co
     let parse_bound =
         |index| arguments.get(index).map_or(Ok(0), |text: &&[u8]| parse_integer(text));
     let (start, stop) = (parse_bound(4)?, parse_bound(5)?);
-    let query = Query { needs_match: true, ..Query::new("array") };
+    let query = Query { needs_legacy_key: true, needs_match: true, ..Query::new("array") };
     query.execute(context, arguments, |reply, value, budget| {
         let Value::Array(elements) = value else { return Ok(false) };
         charge_traversal(budget, value)?;
@@ -319,6 +321,13 @@ fn count_descendants(value: Value) -> usize {
         .map_or(0, |items| items.iter().map(|item| 1 + count_descendants(item.value)).sum())
 }
 
+/// Unlike the nesting, it does not count an empty array or object.
+fn measure_longest_path(value: Value) -> usize {
+    let measure_items =
+        |items: Collection| items.iter().map(|item| 1 + measure_longest_path(item.value)).max();
+    value.as_collection().and_then(measure_items).unwrap_or(0)
+}
+
 pub(crate) fn execute_debug(
     context: &mut Context,
     arguments: &[&[u8]],
@@ -332,7 +341,7 @@ pub(crate) fn execute_debug(
             Measure::Fields => {
                 charge_traversal(budget, value).map(|()| count_descendants(value))?
             }
-            Measure::Depth => value.measure_depth(),
+            Measure::Depth => measure_longest_path(value),
         }))
     })
 }
