@@ -33,7 +33,7 @@ since they outlast the replica. One test requires that, too.
 **A wrong guess.** I first left the index unchecked, because a compute node's tables are as exposed and a hundred times larger. An independent test (model-run) flipped bits in it, and 4 of 1,000 keys were absent.
 
 **What is weaker.** A fault that repeats itself on one machine, such as a bug that depends on where a flush cuts the log, passes the second computation. So does a changed bit in a slot's list of sections. Both
-used to be found by the first read, and are now found by the scrubber or a backup.
+used to be found by the first read, and were then found only by the scrubber or a backup. [A later change](confirmed-sections.md) restored that.
 
 ## Results
 

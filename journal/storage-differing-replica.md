@@ -54,7 +54,7 @@ With 128 at a time, none of 58 did. No test shows this, since it depends on the 
 
 **Why no fix is possible.** The fault is a change that precedes a checksum. In the test, the lagging replica and the failed one give no answer for the current LSN. A key that was written after the lagging replica's last record
 thus has one copy, and a changed copy is the same bytes as a correct one of a different write. Any rule that serves the second serves the first. And P1 and P5 require serving the second, since a crash of one zone while
-another catches up is enough to cause it. Comparing older keys with the lagging replica would narrow the case, and was not tried.
+another catches up is enough to cause it. Comparing older keys with the lagging replica [narrows the case](fixes/lagging-replica-not-compared.md).
 
 **Failed attempt.** Each fence made the slot disputed until a peer's digest matched, without a rate limit. The changed value was then refused instead of served. But a digest reads the
 whole slot: the first GET after a takeover took 3.6 s with 2M keys of 100 bytes in the slot and 13.2 s with 8M, against 0.3 s (one run each, development build, busy machine). So every large slot would miss
