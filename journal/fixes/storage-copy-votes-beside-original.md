@@ -24,3 +24,11 @@ Boot counts on append connections need cluster version 5.
 
 **Cost.** One byte in each grant. A copy that starts beside its original waits 1 s for the lock, and its next restart counts as a reboot. A claim
 within 250 ms of a rebooted replica's attachment waits for the rest of that time.
+
+## Attempts for a clone
+
+- **Unverified after all connections are lost.** A started process has none, so the attempt ignored its mark. `write_acknowledged_beside_a_cloned_machine_survives` then lost no write (one run). But
+  `takeover_after_plain_restart_needs_no_third_promise` committed nothing for 10 s: a plain restart looks the same, and [must vote](storage-restart-needs-third-promise.md). A clone of a running process would need the
+  rule after each partition too, which was not built. It was removed, because it costs outages in ordinary crashes for a case that an operator causes.
+- **The platform's generation ID** could tell the two apart, but was not built. The development machine has no `/dev/vmclock0`, its vmgenid device has no attribute with the ID, and it cannot be cloned from within.
+  So no test could show that the node sees the change before its next reply.
