@@ -2,11 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use tercet_data::effect::{Effect, EffectClass, Opcode, decode_effects};
+use tercet_data::effect::{Change, Effect, EffectClass, Opcode, decode_effects};
+use tercet_data::stream::StreamDelta;
 use tercet_data::{AccessError, ExpiryUpdate, Residency, SlotTable};
 use tercet_resp::{format_export_marker_key, hash_slot};
 
-use crate::{CommandError, CommandResult, Context, Requirement};
+use crate::{
+    CommandError, CommandResult, Context, DEDUPLICATION_CLUSTER_VERSION, Requirement,
+    check_cluster_version,
+};
 
 const MARKER_INDEX: usize = 2;
 const EFFECTS_INDEX: usize = 6;
@@ -78,6 +82,19 @@ fn join_parts(
     if context.missed_keys.is_empty() { Ok(effects) } else { Err(CommandError::NotResident) }
 }
 
+fn changes_deduplication(effect: &Effect) -> bool {
+    use StreamDelta::{RecordMessage, RemoveMessages, SetDeduplicationLimits, SetMessageCounts};
+    matches!(
+        effect.decode_change(),
+        Ok(Change::UpdateStream(
+            SetDeduplicationLimits(_)
+                | RecordMessage { .. }
+                | RemoveMessages { .. }
+                | SetMessageCounts(_)
+        ))
+    )
+}
+
 /// If the marker has the expected value, applies the effects and sets the new one. Replies with the marker's
 /// value afterwards. If an effect does not fit its key, that is the old value after `!`.
 ///
@@ -109,6 +126,15 @@ pub(crate) fn execute_apply(context: &mut Context, arguments: &[&[u8]]) -> Comma
         let effect = effect.map_err(|error| error.to_string())?;
         if effect.class() != EffectClass::Clear && hash_slot(effect.key) != slot {
             return Err(CommandError::CrossSlot);
+        }
+        // The source may have finalized its upgrade first.
+        if context.cluster_version < DEDUPLICATION_CLUSTER_VERSION && changes_deduplication(&effect)
+        {
+            check_cluster_version(
+                "XADD IDMP",
+                DEDUPLICATION_CLUSTER_VERSION,
+                context.cluster_version,
+            )?;
         }
         if effect.opcode == Opcode::RemoveMember
             && context.transaction.table().get_residency(effect.key) == Residency::Partial

@@ -2,8 +2,11 @@
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tercet_commands::{Context, resolve_command};
 use tercet_data::stream::Stream;
 use tercet_rdb::{Dialect, RdbValue, decode_payload};
+use tercet_resp::{Protocol, ReplyWriter, format_export_marker_key, hash_slot};
+use tercet_wire::ClusterVersion;
 
 use crate::TestSlot;
 
@@ -82,4 +85,24 @@ fn stream_from_redis_recognizes_its_automatic_message_id() {
     let mut slot = TestSlot::new();
     value.unwrap().store(&mut slot.table.begin(0, &mut Vec::new()), b"s").unwrap();
     slot.assert_reply("XADD s IDMPAUTO p * count 2 item sword", r#""9000000000000-1""#);
+}
+
+#[test]
+fn standby_refuses_message_ids_until_its_upgrade_is_finalized() {
+    let mut source = TestSlot::new();
+    source.get_reply("XADD s IDMP producer message * f v");
+    let marker_key = format_export_marker_key(hash_slot(b"s"));
+    let arguments: [&[u8]; 7] =
+        [b"STANDBY", b"APPLY", marker_key.as_bytes(), b"1", b"", b"new", &source.effects];
+    let replies = [6, 7].map(|version| {
+        let (mut standby, mut output) = (TestSlot::new(), Vec::new());
+        let mut transaction = standby.table.begin(standby.now_ms, &mut standby.effects);
+        let mut context =
+            Context::new(&mut transaction, ReplyWriter::new(&mut output, Protocol::Resp2));
+        (context.standby_id, context.cluster_version) = (Some(1), ClusterVersion(version));
+        _ = resolve_command(&arguments).unwrap().execute(&mut context, &arguments);
+        String::from_utf8(output).unwrap()
+    });
+    assert!(replies[0].starts_with("-ERR XADD IDMP needs cluster version 7"), "{replies:?}");
+    assert_eq!(replies[1], "$3\r\nnew\r\n");
 }

@@ -312,3 +312,36 @@ fn storage_outage_only_delays_requests() {
     let value = cluster.connect().call_until_success(["INCR", "k"]).as_integer();
     assert!(matches!(value, Some(2..)), "{value:?}");
 }
+
+#[test]
+fn starting_node_without_controllers_accepts_no_client_that_it_does_not_answer() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    cluster.kill_nodes(&cluster.find_nodes(Role::Controller));
+    let index = cluster.find_nodes(Role::Compute)[0];
+    cluster.restart(index);
+    let (node, mut connection) = (cluster.node(index), None);
+    wait_until("the node listens", DEFAULT_TIMEOUT, || {
+        connection = tercet_testkit::Connection::open(&node.address).ok();
+        connection.is_some() || !node.fetch_path("/health").is_empty()
+    });
+    let outcome = connection.map_or(Ok(()), |mut connection| {
+        connection.set_timeout(Duration::from_secs(2));
+        connection.try_call(["PING"]).map(drop).map_err(|error| error.to_string())
+    });
+    tercet_testkit::expect_known_failure(outcome);
+}
+
+/// redis-py and ioredis 5 subscribe again only once after their connection is closed.
+#[test]
+fn sharded_subscription_is_accepted_in_a_storage_outage() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    cluster.kill_nodes(&cluster.find_nodes(Role::Storage));
+    let address = &cluster.get_addresses(Role::Compute)[0];
+    let mut subscriber = Client::connect(address).set_library("redis-py", "8.2.0");
+    subscriber.send("SUBSCRIBE news");
+    while subscriber.0.receive().is_ok() {}
+    let reply = Client::connect(address).set_library("redis-py", "8.2.0").call("SSUBSCRIBE news");
+    tercet_testkit::expect_known_failure(
+        reply.as_error().map_or(Ok(()), |error| Err(error.into())),
+    );
+}

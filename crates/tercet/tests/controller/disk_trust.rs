@@ -74,3 +74,25 @@ fn status_reports_no_copy_while_the_slots_wait_for_trust() {
     assert!(!activities.contains("being copied"), "{activities}");
     assert!(activities.contains("waiting for an owner before a copy"), "{activities}");
 }
+
+#[test]
+fn reboot_beside_a_down_node_needs_no_operator() {
+    let mut cluster = Cluster::start();
+    wait_until_healthy(&cluster);
+    cut_power(&cluster);
+    for zone in ["a", "b"] {
+        cluster.find_nodes_in_zone(zone).into_iter().for_each(|node| cluster.restart(node));
+    }
+    let outcome = wait_for_value("the status has a verdict", DEFAULT_TIMEOUT, || {
+        let mut status = cluster.build_command(&["status", "--controller-timeout", "1s"]);
+        let output = status.output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        match text.contains("`tercet trust-disks ") {
+            true => Some(Err(text)),
+            false => {
+                cluster.connect().try_call(["SET", "key", "value"]).ok()?.is_ok().then_some(Ok(()))
+            }
+        }
+    });
+    tercet_testkit::expect_known_failure(outcome);
+}

@@ -48,3 +48,16 @@ fn no_secret_is_in_a_log_argv_status_or_metric() {
         assert!(!output.status.success() && log.contains(expected), "{log}");
     }
 }
+
+#[test]
+fn status_needs_no_password_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let credentials = directory.path().join("credentials");
+    tercet_net::create_credentials(&credentials).unwrap();
+    let cluster = Cluster::builder().env("TERCET_CREDENTIALS", credentials.display()).start();
+    std::fs::remove_file(credentials.join("password")).unwrap();
+    let output = cluster.build_command(&["status"]).output().unwrap();
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() || error.contains("password"), "{error}");
+    tercet_testkit::expect_known_failure(output.status.success().then_some(()).ok_or(error));
+}
