@@ -36,7 +36,12 @@ impl DocumentWriter<'_> {
     /// Returns the empty value from which [`Self::fill_value`] builds `value`, or `None` if it is
     /// written whole. `path_bytes` is the length of its path.
     fn find_empty_value(&self, path_bytes: usize, value: Value) -> Option<Value<'static>> {
-        let has_short_path = |member: Item| path_bytes + member.name.len() <= MAX_PATH_BYTES;
+        let has_short_path = |member: Item| {
+            // A merged member is named in the patch, and needs no path of its own.
+            let is_merged =
+                member.value.packed_length() <= self.part_bytes && !has_null_member(member.value);
+            path_bytes + if is_merged { 0 } else { member.name.len() } <= MAX_PATH_BYTES
+        };
         match value {
             _ if value.packed_length() <= self.part_bytes => None,
             Value::String(_) => Some(Value::String(b"")),

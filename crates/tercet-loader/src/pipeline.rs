@@ -26,6 +26,7 @@ pub struct Pipeline {
     /// The indexes of the commands that set a deadline of what the previous command wrote.
     deadline_indexes: Vec<usize>,
     pub(crate) part_bytes: usize,
+    max_undivided_bytes: usize,
     /// `None` for Tercet.
     format: Option<ValueFormat>,
 }
@@ -64,18 +65,24 @@ fn is_large_collection(value: &RdbValue) -> bool {
 
 /// Whether [`Pipeline::add_replacement`] needs several commands to write `value` to Tercet.
 pub fn needs_several_commands(value: &RdbValue) -> bool {
-    is_large_value(value)
+    is_large_value(value, MAX_UNDIVIDED_BYTES)
         || matches!(value, RdbValue::Stream(stream) if stream.get_deduplication().is_some())
 }
 
-fn is_large_value(value: &RdbValue) -> bool {
-    let max_payload_bytes = match value {
-        RdbValue::String(bytes) => bytes.len(),
-        RdbValue::Stream(stream) => estimate_payload_bytes(stream),
-        RdbValue::Json(document) => document.as_bytes().len() * MAX_TEXT_RATIO,
-        _ => return is_large_collection(value),
-    };
-    max_payload_bytes > MAX_UNDIVIDED_BYTES
+fn is_large_value(value: &RdbValue, max_bytes: usize) -> bool {
+    /// The estimate of a stream of tiny entries exceeds its payload by about this factor.
+    const MAX_ESTIMATE_RATIO: usize = 16;
+    match value {
+        RdbValue::String(bytes) => bytes.len() > max_bytes,
+        RdbValue::Stream(stream) => {
+            let estimate = estimate_payload_bytes(stream);
+            estimate > max_bytes
+                && (estimate > MAX_ESTIMATE_RATIO * max_bytes
+                    || value.encode_payload(Dialect::Redis).len() > max_bytes)
+        }
+        RdbValue::Json(document) => document.as_bytes().len() * MAX_TEXT_RATIO > max_bytes,
+        _ => is_large_collection(value),
+    }
 }
 
 impl Pipeline {
@@ -86,8 +93,14 @@ impl Pipeline {
             end_offsets: Vec::new(),
             deadline_indexes: Vec::new(),
             part_bytes: PART_BYTES,
+            max_undivided_bytes: MAX_UNDIVIDED_BYTES,
             format: None,
         }
+    }
+
+    /// For commands that form one transaction. Its limit covers all parts, which take more bytes.
+    pub fn for_transaction(slot: u16) -> Self {
+        Self { max_undivided_bytes: tercet_data::MAX_STRING_BYTES, ..Self::new(slot) }
     }
 
     /// For a server that needs other parts or payloads than Tercet.
@@ -151,7 +164,9 @@ impl Pipeline {
     pub fn add_replacement(&mut self, key: &[u8], value: &RdbValue, deadline_ms: Option<u64>) {
         let mut buffer = itoa::Buffer::new();
         let deadline = buffer.format(deadline_ms.unwrap_or(0)).as_bytes();
-        if is_large_collection(value) || self.format.is_none() && is_large_value(value) {
+        if is_large_collection(value)
+            || self.format.is_none() && is_large_value(value, self.max_undivided_bytes)
+        {
             self.add_parts(key, value, deadline_ms);
         } else if let RdbValue::String(value) = value {
             let arguments = [b"SET", key, value, b"PXAT", deadline];

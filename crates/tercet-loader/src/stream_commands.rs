@@ -40,11 +40,19 @@ impl Pipeline {
         stream: &Stream,
         interim_deadline_ms: Option<u64>,
     ) {
-        // XCLAIM creates a pending entry only for an entry that exists.
+        // XCLAIM and XIDMPRECORD need the entry, so a deleted one gets a placeholder.
         let pending_ids =
             stream.get_groups().values().flat_map(|group| group.pending_entries.keys().copied());
-        let deleted_ids: BTreeSet<_> =
-            pending_ids.filter(|&id| stream.get_entry(id).is_none()).collect();
+        let producers =
+            stream.get_deduplication().into_iter().flat_map(|state| state.get_producers());
+        let messages = producers.flat_map(|(name, producer)| {
+            producer.iter_messages().map(move |(message, id)| (name, message, id))
+        });
+        let messages = Vec::from_iter(messages);
+        let deleted_ids: BTreeSet<_> = (pending_ids
+            .chain(messages.iter().map(|message| message.2)))
+        .filter(|&id| stream.get_entry(id).is_none())
+        .collect();
         let (mut entries, mut placeholder_ids) =
             (stream.iter_from(StreamId::MIN).peekable(), deleted_ids.iter().peekable());
         loop {
@@ -61,15 +69,20 @@ impl Pipeline {
             self.add_command(&arguments);
             self.add_deadline(b"PEXPIREAT", key, interim_deadline_ms, &[]);
         }
+        if stream.is_empty() && deleted_ids.is_empty() {
+            self.add_command(&[b"XGROUP", b"CREATE", key, b"temporary", b"0", b"MKSTREAM"]);
+            self.add_command(&[b"XGROUP", b"DESTROY", key, b"temporary"]);
+        }
+        self.add_deduplication_limits(key, stream);
+        for (producer, message, id) in messages {
+            let id = format_stream_id(id);
+            self.add_command(&[b"XIDMPRECORD", key, producer, message, id.as_bytes()]);
+        }
         let mut add_command = |prefix: &[&[u8]], words: String| {
             self.add_command(
                 &[prefix, &Vec::from_iter(words.split_whitespace().map(str::as_bytes))].concat(),
             );
         };
-        if stream.is_empty() {
-            add_command(&[b"XGROUP", b"CREATE", key], "temporary 0 MKSTREAM".to_owned());
-            add_command(&[b"XGROUP", b"DESTROY", key], "temporary".to_owned());
-        }
         for (name, group) in stream.get_groups() {
             add_command(&[b"XGROUP", b"CREATE", key, name], "0".to_owned());
             for consumer in group.consumers.keys() {
@@ -93,6 +106,13 @@ impl Pipeline {
         let metadata = stream.get_metadata();
         let [last_id, deleted_id] =
             [metadata.last_id, metadata.max_deleted_id].map(format_stream_id);
+        // XSETID refuses a last ID below a deleted placeholder, so that is lowered first.
+        if let Some(&id) = deleted_ids.last().filter(|&&id| id > metadata.last_id) {
+            let lowest_id = StreamId { milliseconds: 0, sequence: 1 };
+            let [id, deleted_id] =
+                [id, metadata.max_deleted_id.max(lowest_id)].map(format_stream_id);
+            add_command(&[b"XSETID", key], format!("{id} MAXDELETEDID {deleted_id}"));
+        }
         add_command(
             &[b"XSETID", key],
             format!("{last_id} ENTRIESADDED {} MAXDELETEDID {deleted_id}", metadata.added_count),
@@ -102,22 +122,6 @@ impl Pipeline {
             let count =
                 group.position.read_count.and_then(|count| i64::try_from(count).ok()).unwrap_or(-1);
             add_command(&[b"XGROUP", b"SETID", key, name], format!("{id} ENTRIESREAD {count}"));
-        }
-        self.add_deduplication_limits(key, stream);
-        for (name, producer) in
-            stream.get_deduplication().iter().flat_map(|state| state.get_producers())
-        {
-            // XIDMPRECORD needs the entry.
-            let messages = producer.iter_messages();
-            for (message, id) in messages.filter(|(_, id)| stream.get_entry(*id).is_some()) {
-                self.add_command(&[
-                    b"XIDMPRECORD",
-                    key,
-                    name,
-                    message,
-                    format_stream_id(id).as_bytes(),
-                ]);
-            }
         }
     }
 

@@ -143,7 +143,8 @@ impl KeyRestore {
             live_keys.remove(key);
             restored_count += 1;
             if self.is_atomic() {
-                let commands = replacements.entry(key.to_vec()).or_insert(Pipeline::new(slot));
+                let commands =
+                    replacements.entry(key.to_vec()).or_insert(Pipeline::for_transaction(slot));
                 commands.add_replacement(key, value, deadline_ms);
             } else if let Some(writer) = &mut writer {
                 writer.replace_key(key, value, deadline_ms);

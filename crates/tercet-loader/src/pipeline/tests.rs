@@ -118,3 +118,56 @@ fn stream_with_producers_is_refused_before_the_upgrade_is_finalized() {
     assert_eq!(transaction.get_stream(KEY).unwrap().unwrap().len(), 1);
     assert_eq!(transaction.get_metadata(KEY).unwrap().unwrap().deadline_ms, Some(DEADLINE_MS));
 }
+
+/// Passes the value that `commands` create to `check`.
+fn visit_value<R>(
+    commands: impl IntoIterator<Item = String>,
+    check: impl FnOnce(&RdbValue) -> R,
+) -> R {
+    let (mut table, mut effects) = (SlotTable::new(KeyHasher::new(1)), Vec::new());
+    let (transaction, mut pipeline) = (&mut table.begin(1, &mut effects), Pipeline::new(0));
+    for command in commands {
+        pipeline.add_command(&Vec::from_iter(command.split(' ').map(str::as_bytes)));
+    }
+    execute_commands(transaction, &pipeline, true).unwrap();
+    check(&transaction.get_value(KEY).unwrap().unwrap().into())
+}
+
+#[test]
+fn parts_keep_the_message_ids_of_deleted_entries() {
+    for removal in ["XDEL key 1-1", "XTRIM key MAXLEN 1", "XTRIM key MAXLEN 0"] {
+        let additions = (0..3).map(|index| format!("XADD key IDMP producer {index} * f v"));
+        visit_value(additions.chain([removal.to_owned()]), |stream| check_parts(stream, 10));
+    }
+}
+
+#[test]
+fn parts_keep_a_pending_entry_above_the_last_id() {
+    let commands = "XADD key 1-1 f v|XADD key 9-0 f v|XDEL key 1-1|XGROUP CREATE key g 0|\
+        XREADGROUP GROUP g c STREAMS key >|XTRIM key MAXLEN 0|XSETID key 2-0|XADD key 3-0 f v";
+    visit_value(commands.split('|').map(str::to_owned), |stream| check_parts(stream, 10));
+}
+
+#[test]
+fn value_is_divided_only_if_that_helps() {
+    let count_commands = |mut pipeline: Pipeline, value: &RdbValue| {
+        pipeline.add_replacement(KEY, value, None);
+        pipeline.count_commands()
+    };
+    let additions = (0..80_000).map(|_| "XADD key * f v".to_owned());
+    assert_eq!(visit_value(additions, |stream| count_commands(Pipeline::new(0), stream)), 1);
+    let bytes = vec![1_u8; 9 << 20];
+    let string = RdbValue::String(bytes[..].into());
+    assert!(count_commands(Pipeline::new(0), &string) > 1);
+    assert_eq!(count_commands(Pipeline::for_transaction(0), &string), 1);
+}
+
+#[test]
+fn object_with_a_long_name_is_divided() {
+    let members = (0..100).map(|index| format!(r#""{index}":{index}"#));
+    let members = members.chain([format!(r#""{}":1"#, "n".repeat(70_000))]);
+    let text = Vec::from_iter(members).join(",");
+    let pipeline =
+        visit_value([format!("JSON.SET key $ {{{text}}}")], |value| check_parts(value, 600));
+    assert!(pipeline.count_commands() > 6);
+}
