@@ -88,6 +88,7 @@ mod tests {
             role: Role::Storage,
             zone: String::new(),
             pid: std::process::id(),
+            start_time: None,
             address: String::new(),
             data_dir: Some(directory.path().into()),
             argv: Vec::new(),

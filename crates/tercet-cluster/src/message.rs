@@ -12,13 +12,12 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tercet_log::{Incarnation, NodeId};
-use tercet_wire::{ClusterVersion, decode_message};
+use tercet_wire::decode_message;
 
 use crate::{ClientCommand, ClusterId, ClusterStatus, CommandResult, ComputeReport, StorageReport};
 
 /// The longest time for which the leader sends nothing on a session.
 pub const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1100);
-pub const NODE_REMOVAL_VERSION: ClusterVersion = ClusterVersion(6);
 /// Shorter payloads would not become smaller.
 const MIN_COMPRESSED_LENGTH: usize = 100;
 
@@ -107,7 +106,7 @@ pub enum Request {
     },
     /// Of the compute node at this address.
     GetSlotHistory(String),
-    /// Drains these nodes for good. Since [`NODE_REMOVAL_VERSION`].
+    /// Drains these nodes for good.
     RemoveNodes(Vec<NodeId>),
 }
 

@@ -19,7 +19,6 @@ use crate::version::KnownVersion;
 const MAX_FRAME_LENGTH: usize = (1 << 30) + (64 << 20);
 const LENGTH_PREFIX_SIZE: usize = 4;
 const COMPRESSION_FLAG: u32 = 1 << 31;
-const COMPRESSION_VERSION: ClusterVersion = ClusterVersion(6);
 /// The lengths of the encodings that are compressed. A receiver refuses a longer one.
 const COMPRESSED_LENGTHS: RangeInclusive<usize> = 4 << 10..=4 << 20;
 const MIN_READ_CAPACITY: usize = 16 << 10;
@@ -121,9 +120,7 @@ impl Sender {
         self.enqueue(message)?;
         let encoded = &self.buffer[start + LENGTH_PREFIX_SIZE..];
         let length = encoded.len();
-        if !COMPRESSED_LENGTHS.contains(&length)
-            || self.version.get_range().min < COMPRESSION_VERSION
-        {
+        if !COMPRESSED_LENGTHS.contains(&length) {
             return Ok(());
         }
         let block = lz4_flex::block::compress(encoded);
@@ -314,36 +311,31 @@ mod tests {
         assert!(expected == connection.receive().await.unwrap());
     }
 
-    fn create_loopback(version: ClusterVersion) -> Connection {
-        let peer = Peer { socket_address: ([127, 0, 0, 1], 1).into(), max_version: version };
-        let known_version = KnownVersion::default();
-        known_version.raise_to(version);
-        Connection::new(tokio::io::duplex(8 << 20), peer, known_version)
+    fn create_loopback() -> Connection {
+        let peer =
+            Peer { socket_address: ([127, 0, 0, 1], 1).into(), max_version: ClusterVersion::MAX };
+        Connection::new(tokio::io::duplex(8 << 20), peer, KnownVersion::default())
     }
 
     #[tokio::test]
-    async fn message_is_compressed_only_if_it_shrinks_and_the_version_allows() {
+    async fn message_is_compressed_only_if_it_shrinks() {
         let mut random = StdRng::seed_from_u64(1);
-        for version in [ClusterVersion(COMPRESSION_VERSION.0 - 1), COMPRESSION_VERSION] {
-            let mut connection = create_loopback(version);
-            for length in [0, 100, 5000, 200_000, 5 << 20] {
-                for is_compressible in [false, true] {
-                    let mut bytes = vec![0u8; length];
-                    random.fill(&mut bytes[..if is_compressible { length / 2 } else { length }]);
-                    let expected = bytes::Bytes::from(bytes);
-                    connection.sender.enqueue(&1u8).unwrap();
-                    connection.sender.enqueue_compressed(&expected).unwrap();
-                    assert_eq!(
-                        connection.sender.buffer.len() < length,
-                        is_compressible
-                            && version == COMPRESSION_VERSION
-                            && COMPRESSED_LENGTHS.contains(&length)
-                    );
-                    connection.send(&2u8).await.unwrap();
-                    assert_eq!(connection.receive::<u8>().await.unwrap(), 1);
-                    assert!(expected == connection.receive::<bytes::Bytes>().await.unwrap());
-                    assert_eq!(connection.receive::<u8>().await.unwrap(), 2);
-                }
+        let mut connection = create_loopback();
+        for length in [0, 100, 5000, 200_000, 5 << 20] {
+            for is_compressible in [false, true] {
+                let mut bytes = vec![0u8; length];
+                random.fill(&mut bytes[..if is_compressible { length / 2 } else { length }]);
+                let expected = bytes::Bytes::from(bytes);
+                connection.sender.enqueue(&1u8).unwrap();
+                connection.sender.enqueue_compressed(&expected).unwrap();
+                assert_eq!(
+                    connection.sender.buffer.len() < length,
+                    is_compressible && COMPRESSED_LENGTHS.contains(&length)
+                );
+                connection.send(&2u8).await.unwrap();
+                assert_eq!(connection.receive::<u8>().await.unwrap(), 1);
+                assert!(expected == connection.receive::<bytes::Bytes>().await.unwrap());
+                assert_eq!(connection.receive::<u8>().await.unwrap(), 2);
             }
         }
     }

@@ -35,6 +35,9 @@ pub struct Node {
     pub address: String,
     pub data_dir: Option<PathBuf>,
     pub argv: Vec<String>,
+    /// Distinguishes the process from a later one with its PID, which a busy machine reuses within seconds.
+    #[serde(skip)]
+    pub start_time: Option<u64>,
 }
 
 impl Node {
@@ -82,14 +85,33 @@ impl Node {
         !states.contains(['R', 'S']) && (states.contains('T') || !states.contains('D'))
     }
 
+    pub fn set_pid(&mut self, pid: u32) {
+        (self.pid, self.start_time) = (pid, read_start_time(pid));
+    }
+
+    fn is_pid_current(&self) -> bool {
+        self.start_time.is_some() && read_start_time(self.pid) == self.start_time
+    }
+
+    #[track_caller]
+    fn send_signal(&self, signal: Signal) {
+        assert!(
+            self.is_pid_current(),
+            "cannot send {signal:?} to pid {}, which has ended",
+            self.pid
+        );
+        send_signal(self.pid, signal);
+    }
+
     /// Whether any thread of the process is alive, and so may hold its sockets and file locks.
     pub fn is_running(&self) -> bool {
-        std::fs::read_to_string(format!("/proc/{}/status", self.pid)).is_ok_and(|status| {
-            // A process that is being reaped has the state X, or no threads.
-            let is_last_thread =
-                ["Threads:\t0\n", "Threads:\t1\n"].iter().any(|line| status.contains(line));
-            !(is_last_thread && (status.contains("State:\tZ") || status.contains("State:\tX")))
-        })
+        self.is_pid_current()
+            && std::fs::read_to_string(format!("/proc/{}/status", self.pid)).is_ok_and(|status| {
+                // A process that is being reaped has the state X, or no threads.
+                let is_last_thread =
+                    ["Threads:\t0\n", "Threads:\t1\n"].iter().any(|line| status.contains(line));
+                !(is_last_thread && (status.contains("State:\tZ") || status.contains("State:\tX")))
+            })
     }
 }
 
@@ -339,7 +361,7 @@ impl Cluster {
     /// Sends SIGKILL to all of `indexes` before waiting for any of them.
     pub fn kill_nodes(&self, indexes: &[NodeIndex]) {
         for &index in indexes {
-            send_signal(self.nodes[index].pid, Signal::KILL);
+            self.nodes[index].send_signal(Signal::KILL);
         }
         for &index in indexes {
             self.wait_for_exit(index);
@@ -348,7 +370,7 @@ impl Cluster {
 
     /// Sends SIGTERM and waits for the process to end.
     pub fn terminate(&self, index: NodeIndex) {
-        send_signal(self.nodes[index].pid, Signal::TERM);
+        self.nodes[index].send_signal(Signal::TERM);
         self.wait_for_exit(index);
     }
 
@@ -359,13 +381,13 @@ impl Cluster {
 
     /// Sends SIGSTOP and waits until it has taken effect.
     pub fn pause(&self, index: NodeIndex) {
-        send_signal(self.nodes[index].pid, Signal::STOP);
+        self.nodes[index].send_signal(Signal::STOP);
         wait_until("every thread stops", DEFAULT_TIMEOUT, || self.nodes[index].is_stopped());
     }
 
     /// Sends SIGCONT.
     pub fn resume(&self, index: NodeIndex) {
-        send_signal(self.nodes[index].pid, Signal::CONT);
+        self.nodes[index].send_signal(Signal::CONT);
     }
 
     /// Kills the node if it is running, then runs its `argv`. Does not wait for readiness.
@@ -446,6 +468,7 @@ impl Cluster {
         });
         self.nodes =
             serde_json::from_slice::<ClusterFile>(&json).expect("invalid cluster.json").processes;
+        self.nodes.iter_mut().for_each(|node| node.set_pid(node.pid));
     }
 
     fn build_base_command(&self, program: &Path) -> Command {
@@ -459,7 +482,8 @@ impl Cluster {
         let mut command = self.build_base_command(Path::new(&argv[0]));
         let name = self.get_node_name(index);
         command.envs(self.has_separate_hosts().then_some(("TERCET_HOST", &name)));
-        self.nodes[index].pid = self.processes.spawn(command.args(&argv[1..]), &name);
+        let pid = self.processes.spawn(command.args(&argv[1..]), &name);
+        self.nodes[index].set_pid(pid);
     }
 
     /// Returns the name that `tercet dev` uses for the node's log, such as `storage-1`.
@@ -470,8 +494,28 @@ impl Cluster {
     }
 }
 
+/// Field 22 of `/proc/PID/stat`. Field 2 ends with the last parenthesis.
+fn read_start_time(pid: u32) -> Option<u64> {
+    let text = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    text.rsplit_once(") ")?.1.split(' ').nth(19)?.parse().ok()
+}
+
 #[track_caller]
 fn send_signal(pid: u32, signal: Signal) {
     let result = kill_process(Pid::from_raw(pid as i32).expect("pid is 0"), signal);
     result.unwrap_or_else(|error| panic!("cannot send {signal:?} to pid {pid}: {error}"));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn later_process_with_the_same_pid_is_not_the_node() {
+        let (pid, (zone, address, data_dir, argv)) = (std::process::id(), Default::default());
+        let start_time = read_start_time(pid);
+        let node = Node { role: Role::Compute, zone, pid, address, data_dir, argv, start_time };
+        assert!(node.is_running());
+        assert!(!Node { start_time: start_time.map(|time| time - 1), ..node }.is_running());
+    }
 }

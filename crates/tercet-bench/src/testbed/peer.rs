@@ -96,6 +96,7 @@ impl PeerCluster {
                 role: if copy_index == 0 { Role::Compute } else { Role::Storage },
                 zone: ZONES[(shard_index + copy_index) % ZONES.len()].to_owned(),
                 pid: 0,
+                start_time: None,
                 address: format!("{PUBLIC_HOST}:{port}"),
                 data_dir: None,
                 argv: vec![config.program.to_owned()],
@@ -157,9 +158,10 @@ impl PeerCluster {
 
     fn spawn_node(&mut self, index: NodeIndex) {
         let node = &mut self.nodes[index];
-        node.pid = self
+        let pid = self
             .processes
             .spawn(Command::new(&node.argv[0]).args(&node.argv[1..]), &format!("node-{index}"));
+        node.set_pid(pid);
         self.monitor
             .add_process(if node.role == Role::Compute { "primary" } else { "replica" }, node.pid);
     }

@@ -389,6 +389,7 @@ mod tests {
                 role: Role::Storage,
                 zone: zone.to_owned(),
                 pid: 0,
+                start_time: None,
                 address,
                 data_dir: None,
                 argv: Vec::new(),

@@ -22,7 +22,6 @@ use tercet_log::writer::{
 use tercet_log::{DiskMark, Epoch, NodeId, RecordHeader, SLOT_COUNT, Slot, SlotRange, Time};
 use tercet_net::{Connection, Network, Receiver, Sender};
 use tercet_prefetch::{Lookahead, prefetch_for_write};
-use tercet_wire::ClusterVersion;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -36,8 +35,6 @@ use super::storage_time::STORAGE_CLOCKS;
 use super::{ClaimEvent, REQUEST_REPORT_VERSION, SlotLog, read_storage_time_ms, read_time};
 use crate::event_loops::{EventLoops, run_in_spare_time};
 
-/// From this version on, storage nodes accept [`WriterMessage::PackedAppend`].
-const PACKED_APPEND_VERSION: ClusterVersion = ClusterVersion(6);
 /// From this commit latency on, or this many slots with large records, records queue for the network
 /// or the disks. Spare CPU time then goes into compressing them (`journal/bulk-ingest.md`).
 const MIN_COMPRESSION_LATENCY: Duration = Duration::from_millis(8);
@@ -453,8 +450,7 @@ impl Appender {
         let is_queued = state.mean_commit_latency >= MIN_COMPRESSION_LATENCY
             || state.writer.count_isolated_slots() >= MIN_COMPRESSION_SLOT_COUNT;
         drop(state);
-        let is_packed = !is_local && self.network.get_cluster_version() >= PACKED_APPEND_VERSION;
-        (report, Some((if is_packed { message.pack_records() } else { message }, is_queued)))
+        (report, Some((if is_local { message } else { message.pack_records() }, is_queued)))
     }
 
     async fn receive_messages(&self, mut receiver: Receiver, node: NodeId) -> io::Result<()> {

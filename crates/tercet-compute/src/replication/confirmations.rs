@@ -17,15 +17,11 @@ use tercet_log::lease_holder::Channel;
 use tercet_log::message::{Hello, LeaseRequest};
 use tercet_log::{NodeId, REPLICA_COUNT, Time};
 use tercet_net::{Connection, Sender};
-use tercet_wire::ClusterVersion;
 
 use super::leases::Leases;
 use super::send_timer::{MessageKind, SendTimer};
 use super::shared_lease::RequestKind;
 use super::{read_clocks, read_time};
-
-/// From this version on, storage nodes accept [`LeaseRequest::ConfirmationHello`].
-pub(super) const CONFIRMATION_CONNECTION_VERSION: ClusterVersion = ClusterVersion(6);
 
 pub(super) struct RoundTrigger {
     timer: Arc<SendTimer>,

@@ -32,12 +32,11 @@ use tercet_net::{Network, Service, clock};
 use tercet_wire::ClusterVersion;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use self::appender::Appender;
 pub(crate) use self::batch_scheduler::{BatchScheduler, NextRound};
 pub use self::capacity_gate::NoQuorum;
-use self::confirmations::CONFIRMATION_CONNECTION_VERSION;
 use self::leases::Leases;
 pub(crate) use self::precise_timer::PreciseTimer;
 use self::send_timer::{MessageKind, SendTimer};
@@ -377,11 +376,6 @@ impl Shared {
         kind: LinkKind,
         mut addresses: watch::Receiver<Option<String>>,
     ) {
-        while kind == LinkKind::Confirmation
-            && self.network.get_cluster_version() < CONFIRMATION_CONNECTION_VERSION
-        {
-            sleep(RECONNECT_INTERVAL).await;
-        }
         loop {
             let address = addresses.borrow_and_update().clone();
             let change = match address {

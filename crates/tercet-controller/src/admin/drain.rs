@@ -1,7 +1,6 @@
 //! `tercet drain`.
 
-use anyhow::{Context, bail, ensure};
-use tercet_cluster::message::NODE_REMOVAL_VERSION;
+use anyhow::{Context, bail};
 use tercet_cluster::status::NodeState;
 use tercet_cluster::{ClientCommand, ClusterStatus, ControllerError};
 use tercet_log::NodeId;
@@ -46,10 +45,6 @@ pub fn run_drain(args: DrainArgs) -> anyhow::Result<()> {
             check_remaining_nodes(&status, &nodes)?;
         }
         if args.permanent {
-            ensure!(
-                status.cluster_version >= NODE_REMOVAL_VERSION,
-                "--permanent needs cluster version {NODE_REMOVAL_VERSION}; see `tercet finalize-upgrade`"
-            );
             admin.wait_for_answer(admin.client.remove_nodes(ids.clone())).await?;
         } else {
             for &node in &ids {
