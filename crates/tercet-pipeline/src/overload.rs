@@ -39,7 +39,8 @@ const WRITE_SHARE_OF_TIMEOUT: f64 = 0.8;
 const CONGESTED_COMMIT_DURATION: Duration = Duration::from_millis(100);
 /// The overload has ended after this long without a shed request.
 const RECOVERY_DURATION: Duration = Duration::from_secs(1);
-/// The clients' timeout is remembered for this long, since their reconnection can lengthen the queue again.
+/// An episode lasts this long after clients have last given up. Refusals do not renew it, because clients
+/// without a timeout keep the queue above any threshold.
 const EPISODE_DURATION: Duration = Duration::from_secs(10);
 /// After more input than this, a gap may only mean that the socket was full.
 const MIN_RECEIVE_WINDOW_BYTES: usize = 16 << 10;
@@ -79,6 +80,7 @@ struct Window {
 #[derive(Clone, Copy)]
 struct Episode {
     client_timeout: Duration,
+    end_time: Time,
     /// When a request was last shed or abandoned.
     shed_time: Time,
     /// The time that shedding has taken beyond its share.
@@ -121,7 +123,7 @@ impl LoadShedder {
         let elapsed = now.duration_since(std::mem::replace(&mut self.round_time, now));
         if now >= self.window.end_time {
             self.window = Window { end_time: now + WINDOW_DURATION, ..Window::default() };
-            self.episode.take_if(|episode| now >= episode.shed_time + EPISODE_DURATION);
+            self.episode.take_if(|episode| now >= episode.end_time);
         }
         let Some(episode) = &mut self.episode else { return };
         episode.shedding_debt =
@@ -267,12 +269,14 @@ impl LoadShedder {
                 (*timeouts.peek().expect("one was added"), self.round_time);
             let episode = self.episode.get_or_insert(Episode {
                 client_timeout,
+                end_time: shed_time,
                 shed_time,
                 shedding_debt: Duration::ZERO,
                 service_time: client_timeout / 8,
             });
             (episode.client_timeout, episode.shed_time) =
                 (episode.client_timeout.min(client_timeout), shed_time);
+            episode.end_time = shed_time + EPISODE_DURATION;
         }
     }
 }
@@ -487,5 +491,19 @@ mod tests {
         assert_eq!(event_loop.read_input(240, false), Refuse);
         event_loop.run_rounds(10_200, false);
         assert_eq!(event_loop.read_input(1000, false), Execute);
+    }
+
+    #[test]
+    fn refusals_do_not_renew_an_episode() {
+        let mut event_loop = EventLoop::new_overloaded();
+        for elapsed_ms in (500..30_000).step_by(500) {
+            event_loop.run_rounds(500, false);
+            let is_write_refused = event_loop.shedder.must_refuse_write(300 * MILLISECOND);
+            let is_input_refused = event_loop.read_input(300, false) == Refuse;
+            if elapsed_ms != 10_000 {
+                let expected = elapsed_ms < 10_000;
+                assert_eq!([is_write_refused, is_input_refused], [expected; 2], "{elapsed_ms} ms");
+            }
+        }
     }
 }

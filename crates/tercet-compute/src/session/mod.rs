@@ -398,6 +398,8 @@ impl Session {
                     if input.len() - offset - length < self.later_input_length {
                         (state.earlier_arrival, self.later_input_length) = (self.arrival, 0);
                     }
+                    // A request that was read ahead has waited for its own connection until then.
+                    state.send_time = state.send_time.max(self.output_time);
                     state.is_single_request = length == input.len()
                         && !self.is_inside_pipeline
                         && self.replies.is_empty();

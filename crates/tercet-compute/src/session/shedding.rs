@@ -14,8 +14,9 @@ use crate::replication::read_time;
 use crate::statistics::Total;
 use crate::worker::LongTimeSlice;
 
-/// Whether `input` has a CLIENT REPLY, which would suppress the refusals of the commands behind it.
-fn has_client_reply(mut input: &[u8]) -> bool {
+/// Whether `input` must execute. It may end inside a request, so that the rest of its pipeline can be
+/// of any length, or have a CLIENT REPLY, which would suppress the refusals of the commands behind it.
+fn is_exempt_from_shedding(mut input: &[u8]) -> bool {
     let mut parser = RequestParser::default();
     while let Ok(Some(request)) = parser.parse(input) {
         if let [name, subcommand, ..] = request.arguments[..]
@@ -26,7 +27,7 @@ fn has_client_reply(mut input: &[u8]) -> bool {
         }
         input = &input[request.length..];
     }
-    false
+    !input.is_empty()
 }
 
 impl Session {
@@ -116,7 +117,7 @@ impl Session {
 
     fn try_refuse_input(&mut self, received: &[u8]) -> bool {
         let state = self.state.as_mut().expect("the session is idle");
-        if !state.is_authenticated || has_client_reply(received) {
+        if !state.is_authenticated || is_exempt_from_shedding(received) {
             return false;
         }
         let (pipeline, host) = state.borrow_pipeline();
@@ -179,5 +180,29 @@ impl SessionState {
             let waiting_time = read_time().duration_since(self.send_time);
             self.worker.load_shedder.borrow_mut().record_client_timeout(waiting_time);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn input_that_ends_inside_a_request_is_not_shed() {
+        let request = b"*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$5\r\nvalue\r\n";
+        let pipeline = request.repeat(3);
+        for length in 1..=pipeline.len() {
+            let expected = length % request.len() != 0;
+            assert_eq!(is_exempt_from_shedding(&pipeline[..length]), expected, "{length} bytes");
+        }
+    }
+
+    #[test]
+    fn input_that_fills_the_receive_window_with_whole_requests_is_not_shed() {
+        // The first 64 KiB of a longer pipeline.
+        let input = b"*2\r\n$3\r\nGET\r\n$12\r\ntwelve-bytes\r\n".repeat(2048);
+        assert_eq!(input.len(), 64 << 10);
+        let outcome = is_exempt_from_shedding(&input).then_some(());
+        tercet_testkit::expect_known_failure(outcome.ok_or("the pipeline can be refused".into()));
     }
 }

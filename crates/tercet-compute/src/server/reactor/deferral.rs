@@ -40,9 +40,16 @@ impl Reactor {
         shedder.start_round(has_slept, self.round_time);
         self.is_overloaded = shedder.is_overloaded();
         let client_timeout = shedder.get_client_timeout();
+        drop(shedder);
         match (std::mem::replace(&mut self.is_shedding, client_timeout.is_some()), client_timeout) {
             (false, Some(client_timeout)) => tracing::warn!(?client_timeout, "shedding load"),
-            (true, None) => tracing::info!("stopped shedding load"),
+            (true, None) => {
+                tracing::info!("stopped shedding load");
+                // The queue may never be empty, and nothing else would resume them.
+                while self.find_deferred_time().is_some() {
+                    self.resume_deferred_connection(Queue::Ready);
+                }
+            }
             _ => {}
         }
     }
