@@ -421,7 +421,8 @@ impl State {
         let result = decode_effects(record.payload()).try_for_each(|effect| {
             let effect = effect?;
             if self.is_sparse && effect.class() == EffectClass::Clear {
-                self.reset_table();
+                let old_table = self.reset_table();
+                self.table.discard_table(old_table);
                 for key in self.large_keys.clone() {
                     self.install_key(&key, LoadedKey::ABSENT);
                 }
@@ -562,6 +563,21 @@ mod tests {
             assert_eq!(follower.get_memory_bytes(), 0);
         }
         assert!(resident_count > 2000, "only {resident_count} keys were resident");
+    }
+
+    #[test]
+    fn cleared_table_is_not_freed_by_the_thread_that_advances_it() {
+        let follower = create_follower();
+        let contents = Contents::Key(KEYS[0].into(), build_key(KEYS[0], &[1; 50_000]));
+        follower
+            .add_snapshot(Snapshot { contents, min_lsn: 0, max_lsn: 0, size_bytes: 1 })
+            .unwrap();
+        let mut effects = Vec::new();
+        SlotTable::new(KeyHasher::new(1)).begin(0, &mut effects).clear();
+        let mut guard = follower.state.write();
+        let state = guard.as_mut().unwrap();
+        state.apply_record(&make_record(1, 1, &effects)).unwrap();
+        assert!(state.table.take_garbage().is_some());
     }
 
     #[test]

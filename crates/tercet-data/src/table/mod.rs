@@ -456,7 +456,12 @@ impl SlotTable {
     pub(crate) fn clear(&mut self) {
         let mut old = std::mem::replace(self, Self::new(self.hasher));
         std::mem::swap(&mut self.versions, &mut old.versions);
-        std::mem::swap(&mut self.garbage, &mut old.garbage);
+        self.discard_table(old);
+    }
+
+    /// Adds `old`, which this table has replaced, to the garbage.
+    pub fn discard_table(&mut self, mut old: Self) {
+        self.garbage.0.append(&mut old.garbage.0);
         self.garbage.add(old.memory_bytes(), old);
     }
 
