@@ -2,8 +2,9 @@
 
 use std::cell::RefCell;
 use std::collections::HashSet;
+use std::future::poll_fn;
 use std::rc::Rc;
-use std::task::Waker;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use tercet_data::MissingNames;
@@ -15,44 +16,50 @@ use tokio::time::sleep;
 use crate::execution::Execution;
 use crate::replication::read_clocks;
 use crate::residency::{NameRead, Retention};
-use crate::slots::Access;
+use crate::slots::{Access, AdmissionError, LockTicket};
 use crate::worker::{TimeSlice, Worker};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds how long expiry holds a slot's lock.
 pub(crate) const EXPIRY_BATCH_SIZE: usize = 64;
+/// Expiry keeps its position in a busy slot's queue for this many batches, since one script can add many keys.
+const BATCHES_PER_TURN: usize = 16;
 /// The most slots that read the names of evicted keys at once.
 const MAX_READING_SLOTS: usize = 16;
 /// A fingerprint's deadline is rounded down to a second. After this delay its key has expired, so
 /// the name that is read takes no memory for long.
 const NAME_READ_DELAY_MS: u64 = 1000;
 
+/// The slots that have a task of their own.
+struct SlotTasks {
+    queued_slots: RefCell<HashSet<Slot>>,
+    reading_slots: RefCell<HashSet<Slot>>,
+    read_permits: Semaphore,
+}
+
 pub(crate) async fn expire_keys(worker: &'static Worker) {
     let node = worker.node;
-    let reading_slots = Rc::new(RefCell::new(HashSet::new()));
-    let permits = Rc::new(Semaphore::new(MAX_READING_SLOTS));
+    let tasks = Rc::new(SlotTasks {
+        queued_slots: RefCell::default(),
+        reading_slots: RefCell::default(),
+        read_permits: Semaphore::new(MAX_READING_SLOTS),
+    });
     loop {
         let mut has_backlog = false;
         let mut time_slice = TimeSlice::start();
         let max_clock_ms = node.metadata.get_max_clock_ms();
         let now_ms = node.ownership.replicator.find_latest_expiry_time_ms();
         for slot in node.slots.find_expiring_slots(now_ms.min(max_clock_ms)) {
-            let is_reading = reading_slots.borrow().contains(&slot);
-            let step = run_step(worker, slot, |execution| {
-                let count = execution
-                    .with_transaction(|transaction| transaction.expire_due(EXPIRY_BATCH_SIZE));
-                let has_due_names = !is_reading && find_due_names(worker, execution).is_some();
-                (count >= EXPIRY_BATCH_SIZE, has_due_names)
-            });
-            let (has_due_keys, has_due_names) = step.unwrap_or_default();
-            has_backlog |= has_due_keys;
-            if has_due_names {
-                reading_slots.borrow_mut().insert(slot);
-                let (reading_slots, permits) = (reading_slots.clone(), permits.clone());
-                spawn_local(async move {
-                    read_due_names(worker, slot, &permits).await;
-                    reading_slots.borrow_mut().remove(&slot);
-                });
+            if tasks.queued_slots.borrow().contains(&slot) {
+                continue;
+            }
+            let expire = |execution: &mut Execution| expire_batch(worker, &tasks, execution);
+            match poll_step(worker, slot, Waker::noop(), &mut None, expire) {
+                Poll::Ready(has_due_keys) => has_backlog |= has_due_keys == Some(true),
+                Poll::Pending => {
+                    tasks.queued_slots.borrow_mut().insert(slot);
+                    spawn_local(expire_busy_slot(worker, tasks.clone(), slot));
+                }
             }
             time_slice.yield_if_exhausted().await;
         }
@@ -63,26 +70,67 @@ pub(crate) async fn expire_keys(worker: &'static Worker) {
     }
 }
 
+/// Queues for the slot's lock like a command, until no key is due.
+async fn expire_busy_slot(worker: &'static Worker, tasks: Rc<SlotTasks>, slot: Slot) {
+    'turns: loop {
+        let (mut ticket, mut time_slice) = (None, TimeSlice::start());
+        for _ in 0..BATCHES_PER_TURN {
+            let expire = |execution: &mut Execution| expire_batch(worker, &tasks, execution);
+            let step =
+                poll_fn(|context| poll_step(worker, slot, context.waker(), &mut ticket, expire));
+            if step.await != Some(true) {
+                break 'turns;
+            }
+        }
+        drop(ticket);
+        time_slice.yield_if_exhausted().await;
+    }
+    tasks.queued_slots.borrow_mut().remove(&slot);
+}
+
+/// Returns whether more keys may be due.
+fn expire_batch(worker: &'static Worker, tasks: &Rc<SlotTasks>, execution: &mut Execution) -> bool {
+    let slot = execution.get_locked_slot().slot;
+    let count = execution.with_transaction(|transaction| transaction.expire_due(EXPIRY_BATCH_SIZE));
+    let is_reading = tasks.reading_slots.borrow().contains(&slot);
+    if !is_reading && find_due_names(worker, execution).is_some() {
+        tasks.reading_slots.borrow_mut().insert(slot);
+        let tasks = tasks.clone();
+        spawn_local(async move {
+            read_due_names(worker, slot, &tasks.read_permits).await;
+            tasks.reading_slots.borrow_mut().remove(&slot);
+        });
+    }
+    count >= EXPIRY_BATCH_SIZE
+}
+
 /// Calls `action` under the slot's lock and logs its changes, unless the slot accepts no write now.
-fn run_step<R>(
+/// It is pending while `ticket` waits for the lock.
+fn poll_step<R>(
     worker: &'static Worker,
     slot: Slot,
+    waker: &Waker,
+    ticket: &mut Option<LockTicket<'static>>,
     action: impl FnOnce(&mut Execution) -> R,
-) -> Option<R> {
+) -> Poll<Option<R>> {
     let (node, now) = (worker.node, read_clocks());
     if node.pause.is_active(now.monotonic, true) {
-        return None;
+        return Poll::Ready(None);
     }
     let settings = &node.metadata.get_current().settings;
     // The lease shows that the replicas' clocks were read since any step of the monotonic clock.
-    let locked = node.slots.try_admit(slot, Access::Modify, now, Waker::noop()).ok()?;
+    let locked = match node.slots.try_admit_in_order(slot, Access::Modify, now, waker, ticket) {
+        Ok(locked) => locked,
+        Err(AdmissionError::Locked) => return Poll::Pending,
+        Err(_) => return Poll::Ready(None),
+    };
     let mut execution = Execution::new(worker, None, settings, now);
     execution.attach_slot(locked, now);
     let result = action(&mut execution);
     node.slots.finish_table_update(slot, &mut execution.get_locked_slot().table);
     // No reply depends on the record.
     _ = execution.finish();
-    Some(result)
+    Poll::Ready(Some(result))
 }
 
 fn find_due_names(worker: &Worker, execution: &mut Execution) -> Option<MissingNames> {
@@ -109,7 +157,11 @@ async fn read_due_names(worker: &'static Worker, slot: Slot, permits: &Semaphore
         if node.ownership.residency.memory.is_eviction_behind() {
             return;
         }
-        let Some(mut read) = run_step(worker, slot, begin_read).flatten() else { return };
+        let mut ticket = None;
+        let step = poll_fn(move |context| {
+            poll_step(worker, slot, context.waker(), &mut ticket, begin_read)
+        });
+        let Some(mut read) = step.await.flatten() else { return };
         if let Err(error) = node.ownership.residency.read_names(&mut read, Retention::Names).await {
             return tracing::debug!(slot, %error, "cannot read the names of expiring keys");
         }

@@ -23,11 +23,11 @@ use crate::node::Node;
 use crate::owned_command::OwnedCommand;
 use crate::replication::{ClockReading, read_time};
 use crate::residency::convert_fetch_error;
-use crate::slots::{Access, LockedSlot};
+use crate::slots::{Access, AdmissionError, LockedSlot};
 
 impl SessionState {
     /// Waits until a command may execute on `slot`. If the caller `holds_other_slot`, the wait for
-    /// the lock times out too, which resolves deadlocks.
+    /// the lock bypasses the queue, and times out too, which resolves deadlocks.
     pub async fn acquire_slot(
         &mut self,
         slot: Slot,
@@ -44,9 +44,14 @@ impl SessionState {
         if access == Access::Insert {
             self.check_memory()?;
         }
-        let mut wait = SlotWait::default();
+        let (mut wait, mut ticket) = (SlotWait::default(), None);
         loop {
-            let admission = node.slots.try_admit(slot, access, self.arrival, &self.client.waker);
+            let (arrival, waker) = (self.arrival, &self.client.waker);
+            let admission = match holds_other_slot {
+                true => node.slots.try_admit(slot, access, arrival, waker),
+                false => node.slots.try_admit_in_order(slot, access, arrival, waker, &mut ticket),
+            };
+            ticket.take_if(|_| !matches!(admission, Err(AdmissionError::Locked)));
             let admission_error =
                 match admission.and_then(|locked| locked.pace_bulk_load(access, &self.client)) {
                     Ok(mut locked) => {

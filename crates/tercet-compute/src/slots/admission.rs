@@ -8,9 +8,9 @@ use tercet_commands::{CommandFlags, CommandSpec, Handler, ServerCommand};
 use tercet_log::{Slot, Time};
 
 use super::lock::TaskLockGuard;
-use super::{OwnedSlot, Preemption, SlotState, Slots};
+use super::{LockTicket, OwnedSlot, Preemption, SlotState, Slots};
 use crate::clients::Client;
-use crate::replication::{ClockReading, SlotStatus};
+use crate::replication::{ClockReading, SlotStatus, read_time};
 
 /// What a command may do to a slot, in ascending order of requirements.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,7 +45,7 @@ impl Access {
 /// Why a command cannot execute now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum AdmissionError {
-    /// The waker is registered for the unlock.
+    /// The waker is registered for the unlock, or for its turn in the queue.
     Locked,
     /// The waker is registered for the next renewal.
     NoLease,
@@ -183,6 +183,37 @@ impl Slots {
         self.try_admit_without_lease(slot, access, waker)?.check_lease(arrival, waker)
     }
 
+    /// [`Self::try_admit`] behind those who already wait for the lock. After [`AdmissionError::Locked`],
+    /// call it again with the same `ticket` and `waker`. After any other result, drop the ticket.
+    #[inline]
+    pub(crate) fn try_admit_in_order(
+        &'static self,
+        slot: Slot,
+        access: Access,
+        arrival: ClockReading,
+        waker: &Waker,
+        ticket: &mut Option<LockTicket<'static>>,
+    ) -> Result<LockedSlot, AdmissionError> {
+        let queue = &self.lock_queues[usize::from(slot)];
+        if (ticket.is_some() || !queue.may_bypass(read_time))
+            && !ticket.get_or_insert_with(|| queue.add_waiter(waker, read_time())).is_eligible()
+        {
+            return Err(self.get_lock_error(slot));
+        }
+        let result = self.try_admit(slot, access, arrival, waker);
+        if matches!(result, Err(AdmissionError::Locked)) {
+            ticket.get_or_insert_with(|| queue.add_waiter(waker, read_time()));
+        }
+        result
+    }
+
+    fn get_lock_error(&self, slot: Slot) -> AdmissionError {
+        match self.is_removal_overdue(slot) {
+            true => AdmissionError::NotServed { since: None },
+            false => AdmissionError::Locked,
+        }
+    }
+
     /// [`Self::try_admit`] for a read that shares the lock with others, if they contend for it. After
     /// `None`, the caller uses that method.
     #[inline]
@@ -222,10 +253,7 @@ impl Slots {
         };
         let Poll::Ready(state) = cell.state.try_lock().map_or_else(poll_contended, Poll::Ready)
         else {
-            return Err(match self.is_removal_overdue(slot) {
-                true => AdmissionError::NotServed { since: None },
-                false => AdmissionError::Locked,
-            });
+            return Err(self.get_lock_error(slot));
         };
         if !cell.is_served.load(Relaxed) {
             return Err(AdmissionError::NotServed { since: Some(state.interruption_time) });

@@ -18,6 +18,7 @@ const SPIN_COUNT: usize = 5000;
 
 /// An unfair asynchronous lock. Unlocking wakes every waiter and hands the lock to none, because
 /// a lock handed to a task that is not running would stall a hot slot for a scheduling delay.
+/// The [queue](super::lock_queue) in front of a slot's lock limits and orders its waiters.
 ///
 /// A shared holder must be brief, and never suspend. Every attempt to lock exclusively stops new
 /// readers and spins until the others have left, so readers cannot starve it.

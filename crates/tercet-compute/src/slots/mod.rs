@@ -3,6 +3,7 @@
 mod admission;
 mod empty;
 mod lock;
+mod lock_queue;
 mod observers;
 mod prefetch;
 mod removal;
@@ -26,6 +27,8 @@ use tercet_log::{SLOT_COUNT, Slot, Time};
 pub(crate) use self::admission::{Access, AdmissionError, LockedSlot};
 use self::empty::EmptySlots;
 pub(crate) use self::lock::TaskLock;
+use self::lock_queue::LockQueue;
+pub(crate) use self::lock_queue::LockTicket;
 pub(crate) use self::observers::{KeyChanges, Observers, WatchFlag};
 pub(crate) use self::prefetch::Prefetcher;
 pub(crate) use self::waiter::{Waiter, WaiterState};
@@ -108,6 +111,7 @@ fn allocate_cells() -> Box<[SlotCell]> {
 
 pub struct Slots {
     cells: Box<[SlotCell]>,
+    lock_queues: Box<[LockQueue]>,
     /// Dense, so that the expiry task finds due slots without taking locks.
     next_expiries_ms: Box<[AtomicU64]>,
     /// When each slot last began to be served.
@@ -131,6 +135,7 @@ impl Slots {
     pub fn start() -> std::io::Result<Self> {
         Ok(Self {
             cells: allocate_cells(),
+            lock_queues: (0..SLOT_COUNT).map(|_| LockQueue::default()).collect(),
             next_expiries_ms: (0..SLOT_COUNT).map(|_| AtomicU64::new(NO_EXPIRY)).collect(),
             service_starts: (0..SLOT_COUNT).map(|_| AtomicCell::default()).collect(),
             table_totals: TableTotals::default(),

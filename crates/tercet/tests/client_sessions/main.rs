@@ -49,6 +49,7 @@ mod security;
 mod shard_feeds;
 mod shutdown;
 mod side_effects;
+mod slot_lock;
 mod stale_map;
 mod support;
 mod table_memory;

@@ -1,0 +1,137 @@
+//! The order of those who wait for a slot's lock.
+//!
+//! The lock wakes all of its waiters, so only the oldest few of this queue may try it. Admitting just
+//! one would leave a hot slot idle for a scheduling delay after each command.
+
+use std::collections::BTreeMap;
+use std::task::Waker;
+use std::time::Duration;
+
+use crossbeam_utils::atomic::AtomicCell;
+use parking_lot::Mutex;
+use tercet_log::Time;
+
+/// A ticket may try the lock if its number exceeds the oldest one by less than this.
+const WINDOW_LENGTH: u64 = 8;
+/// New commands may take a free lock until the oldest ticket has this age. If they always queued, a
+/// queue of short commands would never drain.
+const BYPASS_DURATION: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+struct Waiters {
+    next_number: u64,
+    /// With the end of each ticket's [`BYPASS_DURATION`].
+    wakers: BTreeMap<u64, (Waker, Time)>,
+}
+
+impl Waiters {
+    fn get_window_end(&self) -> u64 {
+        self.wakers.first_key_value().map_or(self.next_number, |first| *first.0) + WINDOW_LENGTH
+    }
+}
+
+#[derive(Default)]
+pub(super) struct LockQueue {
+    /// That of the oldest ticket, or `Time(0)` without one. Written under the lock of `waiters`.
+    bypass_end: AtomicCell<Time>,
+    waiters: Mutex<Waiters>,
+}
+
+impl LockQueue {
+    #[inline]
+    pub fn may_bypass(&self, read_time: impl FnOnce() -> Time) -> bool {
+        let bypass_end = self.bypass_end.load();
+        bypass_end == Time(0) || read_time() < bypass_end
+    }
+
+    fn publish_bypass_end(&self, waiters: &Waiters) {
+        self.bypass_end.store(waiters.wakers.values().next().map_or(Time(0), |first| first.1));
+    }
+
+    /// `waker` is woken when the ticket becomes eligible.
+    pub fn add_waiter(&self, waker: &Waker, now: Time) -> LockTicket<'_> {
+        let mut waiters = self.waiters.lock();
+        let number = waiters.next_number;
+        waiters.next_number += 1;
+        waiters.wakers.insert(number, (waker.clone(), now + BYPASS_DURATION));
+        self.publish_bypass_end(&waiters);
+        LockTicket { queue: self, number }
+    }
+}
+
+/// A position in a [`LockQueue`]. It delays later ones, so its holder must wait for nothing but the lock.
+pub(crate) struct LockTicket<'a> {
+    queue: &'a LockQueue,
+    number: u64,
+}
+
+impl LockTicket<'_> {
+    pub(super) fn is_eligible(&self) -> bool {
+        self.number < self.queue.waiters.lock().get_window_end()
+    }
+}
+
+impl Drop for LockTicket<'_> {
+    fn drop(&mut self) {
+        let mut waiters = self.queue.waiters.lock();
+        let old_end = waiters.get_window_end();
+        waiters.wakers.remove(&self.number);
+        self.queue.publish_bypass_end(&waiters);
+        let eligible = waiters.wakers.range(old_end..waiters.get_window_end());
+        let wakers = Vec::from_iter(eligible.map(|(_, (waker, _))| waker.clone()));
+        drop(waiters);
+        wakers.into_iter().for_each(Waker::wake);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::Relaxed;
+    use std::task::Wake;
+
+    use super::*;
+
+    #[derive(Default)]
+    struct WakeCount(AtomicUsize);
+
+    impl Wake for WakeCount {
+        fn wake(self: Arc<Self>) {
+            self.0.fetch_add(1, Relaxed);
+        }
+    }
+
+    #[test]
+    fn ticket_is_woken_once_when_it_becomes_eligible_in_any_order_of_removal() {
+        for step in [1, 7, 13, 99] {
+            let queue = LockQueue::default();
+            let counts = [(); 100].map(|()| Arc::new(WakeCount::default()));
+            let mut tickets =
+                counts.clone().map(|count| Some(queue.add_waiter(&count.into(), Time(0))));
+            for removal_count in 0..100 {
+                let oldest_index = tickets.iter().position(Option::is_some).unwrap();
+                for (index, ticket) in tickets.iter().enumerate() {
+                    let Some(ticket) = ticket else { continue };
+                    let expected = index < oldest_index + WINDOW_LENGTH as usize;
+                    assert_eq!(ticket.is_eligible(), expected, "ticket {index}, step {step}");
+                    let expected_count = usize::from(expected && index >= WINDOW_LENGTH as usize);
+                    assert_eq!(counts[index].0.load(Relaxed), expected_count);
+                }
+                tickets[removal_count * step % 100] = None;
+            }
+        }
+    }
+
+    #[test]
+    fn queue_is_bypassed_only_while_its_oldest_ticket_is_recent() {
+        let (queue, make_time) = (LockQueue::default(), |ms| Time(0) + Duration::from_millis(ms));
+        let check_times = || [49, 50, 70].map(|ms| queue.may_bypass(|| make_time(ms)));
+        let [first, second] = [0, 20].map(|ms| queue.add_waiter(Waker::noop(), make_time(ms)));
+        assert_eq!(check_times(), [true, false, false]);
+        drop(first);
+        assert_eq!(check_times(), [true, true, false]);
+        drop(second);
+        assert_eq!(check_times(), [true; 3]);
+    }
+}
