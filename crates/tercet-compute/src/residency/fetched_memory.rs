@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 
 use super::MemoryBudget;
 
-/// Eviction runs whenever this much more has been fetched.
+/// Eviction runs whenever this much more has been fetched, or after each fetch if the evictor lags.
 const STEP_BYTES: usize = 1 << 20;
 const KEYS_PER_VISIT: usize = 1024;
 /// Bounds the time of one step.
@@ -40,7 +40,8 @@ impl FetchedMemory {
         now_ms: u64,
         is_pinned: impl Fn(&[u8]) -> bool,
     ) -> bool {
-        if self.new_bytes < STEP_BYTES {
+        // Executions that each fetch less than a step can keep their slot locked between them.
+        if self.new_bytes < if memory.is_well_above_limit() { 1 } else { STEP_BYTES } {
             return true;
         }
         let new_bytes = std::mem::take(&mut self.new_bytes);
@@ -74,5 +75,38 @@ impl FetchedMemory {
     /// Whether an execution may hold `byte_count` that cannot be evicted.
     fn is_permitted(byte_count: usize, memory: &MemoryBudget) -> bool {
         byte_count < MIN_ALLOWED_BYTES || !memory.is_exhausted()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use tercet_data::{End, KeyHasher};
+
+    use super::*;
+
+    #[test]
+    fn executions_that_each_fetch_little_evict_if_the_evictor_lags() {
+        for (used_bytes, expected) in [(1_010_000, false), (1_100_000, true)] {
+            let memory = MemoryBudget::new(1_000_000, u64::MAX, u64::MAX);
+            memory.followed_bytes.store(used_bytes, Relaxed);
+            let mut table = SlotTable::new(KeyHasher::new(1));
+            table.enable_versions();
+            for index in 0..1000_u32 {
+                let mut effects = Vec::new();
+                let mut transaction = table.begin(0, &mut effects);
+                transaction.write_list(&index.to_be_bytes()).unwrap().push(End::Back, &[0; 500]);
+            }
+            table.seal_record(1);
+            table.advance_commit(1);
+            let old_bytes = table.memory_bytes();
+            for _ in 0..10 {
+                let mut fetched_memory = FetchedMemory::default();
+                fetched_memory.add_bytes(500);
+                assert!(fetched_memory.try_release(&memory, &mut table, 0, |_| false));
+            }
+            assert_eq!(table.memory_bytes() < old_bytes / 2, expected, "{used_bytes} bytes used");
+        }
     }
 }

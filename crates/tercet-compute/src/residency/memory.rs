@@ -124,8 +124,11 @@ impl MemoryBudget {
 
     /// Whether the usage is well above the limit, and eviction is still reducing it.
     pub fn is_eviction_behind(&self) -> bool {
-        self.is_eviction_active.load(Relaxed)
-            && self.used_bytes() > self.get_share(BACKLOG_LIMIT_PERCENT)
+        self.is_eviction_active.load(Relaxed) && self.is_well_above_limit()
+    }
+
+    pub(super) fn is_well_above_limit(&self) -> bool {
+        self.used_bytes() > self.get_share(BACKLOG_LIMIT_PERCENT)
     }
 
     /// Whether the budget is still exhausted after eviction has visited every key.

@@ -105,6 +105,8 @@ impl Reservation {
         is_cancelled: impl Fn() -> bool,
     ) -> Result<(), ReservationError> {
         let working = &self.memory.working;
+        // Eviction frees no followed table either.
+        let pinned_bytes = pinned_bytes + self.memory.followed_bytes.load(Relaxed);
         let pinned_bytes = calculate_share(pinned_bytes, TABLE_OVERHEAD_PERCENT);
         let max_bytes = working.capacity_bytes.saturating_sub(pinned_bytes);
         if required_bytes > max_bytes {
@@ -152,5 +154,22 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.shrink_to(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn reservation_that_followed_tables_block_fails_at_once() {
+        let memory = Box::leak(Box::new(MemoryBudget::new(1000, u64::MAX, 1500)));
+        memory.followed_bytes.store(500, Relaxed);
+        let mut reservation = Reservation::new(memory);
+        let expected = ReservationError::TooLarge { required_bytes: 1000, max_bytes: 950 };
+        assert_eq!(reservation.grow_to(1000, 0, || false).now_or_never(), Some(Err(expected)));
+        assert_eq!(reservation.grow_to(900, 0, || false).await, Ok(()));
     }
 }

@@ -3,7 +3,8 @@
 use std::cmp::Reverse;
 
 use bytes::Bytes;
-use tercet_log::{Slot, Time};
+use tercet_data::SlotTable;
+use tercet_log::{Slot, SlotRange, Time};
 
 use super::entry::{Entry, Goal, KeyState};
 use super::{LoadScheduler, MemoryStatus};
@@ -110,7 +111,8 @@ impl LoadScheduler {
             }
         }
         let excess_bytes = if memory.is_eviction_futile { u64::MAX } else { excess_bytes };
-        self.drop_handoff_tables(memory.get_followed_excess().min(excess_bytes));
+        let excess_bytes = memory.get_followed_excess().min(excess_bytes);
+        self.drop_followed_tables(excess_bytes, memory.is_eviction_futile);
         self.plan_successors(now, memory);
     }
 
@@ -156,17 +158,25 @@ impl LoadScheduler {
     }
 
     /// Drops at least `excess_bytes` of the tables of handoffs, the largest first. Those grow with
-    /// the source's writes for as long as their moves take.
-    fn drop_handoff_tables(&mut self, mut excess_bytes: u64) {
+    /// the source's writes for as long as their moves take. If writes are about to be refused, those of
+    /// successors follow, since their keys can grow without any change of the selection.
+    fn drop_followed_tables(&mut self, mut excess_bytes: u64, is_eviction_futile: bool) {
         if excess_bytes == 0 {
             return;
         }
-        let mut tables = Vec::from_iter(self.iter_active_entries().filter_map(|(slot, entry)| {
-            let follower = entry.get_follower()?;
-            entry.goal.is_handoff().then(|| (follower.get_memory_bytes(), slot))
-        }));
+        let empty_bytes = SlotTable::new_unloaded(self.hasher).memory_bytes() as u64;
+        let get_rank = |(slot, entry): (Slot, &Entry)| {
+            let bytes = entry.get_follower()?.get_memory_bytes();
+            let is_grown =
+                is_eviction_futile && entry.goal == Goal::Successor && bytes > empty_bytes;
+            (entry.goal.is_handoff() || is_grown).then_some((entry.goal.is_handoff(), bytes, slot))
+        };
+        let mut tables = match is_eviction_futile {
+            true => Vec::from_iter(self.entries.iter_range(SlotRange::ALL).filter_map(get_rank)),
+            false => Vec::from_iter(self.iter_active_entries().filter_map(get_rank)),
+        };
         tables.sort_unstable();
-        while let Some((bytes, slot)) = tables.pop().filter(|_| excess_bytes > 0) {
+        while let Some((_, bytes, slot)) = tables.pop().filter(|_| excess_bytes > 0) {
             excess_bytes = excess_bytes.saturating_sub(bytes);
             self.replace_follower(slot, false);
         }

@@ -1,4 +1,4 @@
-use tercet_data::FINGERPRINT_BITS;
+use tercet_data::{End, FINGERPRINT_BITS};
 use tercet_log::NodeId;
 use tercet_log::message::HotKeyList;
 
@@ -233,6 +233,34 @@ fn returning_node_trims_its_tables_and_drops_none() {
     assert_eq!(trims.count(), 4);
     (memory.used_bytes, memory.followed_bytes) = (limit_bytes / 100 * 96, limit_bytes / 100 * 96);
     assert_eq!(memory.get_followed_excess(), 0);
+}
+
+#[test]
+fn successor_drops_grown_keys_instead_of_refusing_writes() {
+    for (is_eviction_futile, expected) in [(false, true), (true, false)] {
+        let (mut scheduler, replicas) = (create_scheduler(), [1, 2, 3].map(NodeId));
+        scheduler.enable_hot_keys();
+        scheduler.serves_reads = true;
+        let mut table = SlotTable::new(KeyHasher::new(0));
+        let element = vec![0; 2_000_000];
+        (table.begin(0, &mut Vec::new()).write_list(b"key").unwrap()).push(End::Back, &element);
+        scheduler.retain_table(0, replicas, table, LogPosition::default());
+        scheduler.set_goal(0, replicas, Goal::Successor);
+        let entry = scheduler.entries.get_mut(0).unwrap();
+        (entry.listing, entry.needs_trimming) = (Some(Box::default()), false);
+        scheduler.active_slots.clear();
+        let memory = MemoryStatus {
+            limit_bytes: 1_000_000,
+            used_bytes: 2_000_000,
+            followed_bytes: 2_000_000,
+            selected_bytes: 0,
+            excess_bytes: 1_100_000,
+            is_eviction_futile,
+        };
+        scheduler.start_loads(Time(0), memory);
+        let follower = scheduler.entries[0].get_follower().expect("a read replica has a table");
+        assert_eq!(follower.get_memory_bytes() > memory.limit_bytes, expected);
+    }
 }
 
 #[test]
