@@ -22,6 +22,8 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [One reader of the log](log-reader.md)
 - [The change feed and `inspect`](change-feed.md)
 - [A standby region](standby.md)
+- [Retaining a reader's log while replicas move](reader-retention.md)
+- [One decision for a promotion and its cancellation](standby-handover.md)
 
 ## Storage nodes
 
@@ -42,6 +44,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [Verifying a restarted disk](storage-restart-verification.md)
 - [Trusting a disk without a restart](trusting-disks.md)
 - [Catching up after a stalled disk](latency-disk-faults.md)
+- [A peer confirms what a flush or compaction has written](confirmed-sections.md)
 
 ## Controllers and placement
 
@@ -92,6 +95,8 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [One budget for the buffers of all connections](client-memory.md)
 - [The default of `--max-memory` follows from the peak](memory-plan.md)
 - [Finding the hottest and the largest keys](hot-keys.md)
+- [A write reserves memory for what it logs](reservation-by-result.md)
+- [Replaying a record costs about its size and its value's](replay-cost.md)
 
 ## Commands and scripts
 
@@ -126,6 +131,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [Forwarding ends on an event](forwarding-ends-on-events.md)
 - [Keeping shard subscriptions when their slot moves](clients-shard-feeds.md)
 - [Every client, use and event](clients-matrix.md)
+- [Recognizing a repeated write by its digest](repeated-writes.md)
 
 ## Speed
 
@@ -163,6 +169,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [Rolling upgrades](rolling-upgrades.md)
 - [Restarts and removals on Kubernetes](helm-chart.md)
 - [Following the manual as an operator](operator-checks.md)
+- [Restore and import send every value in parts](loading-in-parts.md)
 
 ## Testing
 

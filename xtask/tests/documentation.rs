@@ -107,3 +107,16 @@ fn known_issues_and_expected_failures_match() {
     errors.extend(listed_names.iter().map(|name| format!("no test is named {name}")));
     assert_no_errors(&errors);
 }
+
+#[test]
+fn readme_ends_with_each_known_issue() {
+    let (page, readme) = (read_file("docs/known-issues.md"), read_file("README.md"));
+    let first_cells = page.lines().filter_map(|row| row.strip_prefix("| ")?.split(' ').next());
+    let mut expected = Vec::from_iter(first_cells.filter(|&cell| cell != "ID"));
+    let (_, section) = readme.rsplit_once("\n## ").unwrap();
+    let items = section.lines().filter_map(|line| line.strip_prefix("- **")?.split('.').next());
+    let mut actual = Vec::from_iter(items);
+    expected.sort();
+    actual.sort();
+    assert_eq!(actual, expected);
+}
