@@ -95,6 +95,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [One budget for the buffers of all connections](client-memory.md)
 - [The default of `--max-memory` follows from the peak](memory-plan.md)
 - [Finding the hottest and the largest keys](hot-keys.md)
+- [The queue of a slot's lock](slot-lock-queue.md)
 - [A write reserves memory for what it logs](reservation-by-result.md)
 - [Replaying a record costs about its size and its value's](replay-cost.md)
 
