@@ -55,9 +55,10 @@ define_identifier! {
 }
 
 impl Incarnation {
-    /// In a promise: no process may use the epoch, and the node is or was only a learner.
+    /// In a promise: no process may use the epoch, and a switch may make the node a member.
     pub const NONE: Self = Self(0);
-    /// In a promise: no process may use the epoch, and the node has left the replica set.
+    /// In a promise: no process may use the epoch, and the node has left the replica set and
+    /// completed no copy since.
     pub const DEPARTED: Self = Self(u64::MAX);
 }
 

@@ -369,7 +369,7 @@ impl Replica {
                 let state = self.slots.get_mut(slot).expect("a requested slot is hosted");
                 let is_following = !state.is_member() && state.log.last_lsn >= commit_lsn;
                 if is_following {
-                    state.catch_up.ready_lsn.get_or_insert(commit_lsn.max(1));
+                    state.complete_initial_copy(commit_lsn, &mut self.queue);
                 }
                 state.catch_up.has_initial_copy |= is_following;
                 if copy.kind == CopyKind::Committed {

@@ -145,7 +145,7 @@ impl Replica {
             ReplicaRole::Learner => {
                 // An earlier membership can have left a divergent tail.
                 state.truncate_log(state.log.commit_lsn, &mut self.queue);
-                state.revoke_promise(Incarnation::NONE, &mut self.queue);
+                state.revoke_promise(Incarnation::DEPARTED, &mut self.queue);
                 (state.catch_up.ready_lsn, state.obligation) = (None, None);
                 state.catch_up.has_initial_copy = false;
                 self.catch_up.schedule_slot(state);

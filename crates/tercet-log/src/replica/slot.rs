@@ -159,7 +159,19 @@ impl SlotReplica {
         }
     }
 
-    /// Whether a learner's initial copy, and so the earlier revocation of its promise, is durable.
+    /// Records that a learner has reached a member's `commit_lsn`. A switch can follow the report
+    /// of that even after the copy is cancelled, so `DEPARTED` must be off the disk before it.
+    pub fn complete_initial_copy(&mut self, commit_lsn: Lsn, queue: &mut WriteQueue) {
+        let ready_lsn = *self.catch_up.ready_lsn.get_or_insert(commit_lsn.max(1));
+        if self.log.promised_incarnation == Incarnation::DEPARTED {
+            self.revoke_promise(Incarnation::NONE, queue);
+            // Readiness waits for the next batch, even if the records are durable already.
+            self.limit_durable_lsn(ready_lsn - 1);
+            self.mark_changed(queue);
+        }
+    }
+
+    /// Whether a learner's initial copy and the removal of `DEPARTED` are durable.
     pub fn is_learner_ready(&self) -> bool {
         !self.is_member() && self.catch_up.ready_lsn.is_some_and(|lsn| self.durable_lsn >= lsn)
     }

@@ -158,7 +158,7 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
 
     /// Whether `placement` counts on this node for a slot that it has deleted. That shows a lost change
     /// even after new epochs, which each start of a compute node causes. An empty slot alone shows
-    /// nothing: a learner can become a member just after its copy was cancelled.
+    /// nothing: a learner can become a member just after its completed copy was cancelled.
     fn has_given_away(&self, id: NodeId, slot: Slot, placement: &Placement) -> bool {
         let is_loss_known = self.identity.may_replace_absent_node
             || self.identity.boots.has_stale_slots()

@@ -208,15 +208,17 @@ fn build_topology(membership: Membership, epoch: u32) -> Topology {
 }
 
 #[test]
-fn only_a_former_member_that_has_not_been_a_learner_since_reports_lost_changes() {
+fn only_a_former_member_that_has_completed_no_copy_since_reports_lost_changes() {
     use Membership::*;
     for (history, expects_loss) in [
         (&[Member, Absent][..], true),
         (&[Learner, Member, Absent], true),
-        (&[Member, Absent, Learner], false),
+        // No learner of this test completes its copy.
+        (&[Member, Absent, Learner], true),
+        (&[Member, Absent, Learner, Absent], true),
+        (&[Member, Learner, Absent], true),
         // The switch follows a report from before the copy was cancelled.
         (&[Learner, Absent], false),
-        (&[Member, Absent, Learner, Absent], false),
         (&[Learner, Absent, Member], false),
     ] {
         let disk = SimulatedDisk::new(0);

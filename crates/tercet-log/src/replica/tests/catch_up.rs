@@ -166,6 +166,30 @@ fn learner_copies_committed_records_and_does_not_vote() {
     assert_eq!(harness.replica.get_status().ready_learner_slots, [RANGE]);
 }
 
+#[test]
+fn former_member_keeps_its_departure_marker_until_it_is_a_ready_learner() {
+    let (mut harness, owner) = Harness::with_records(4);
+    harness.commit(owner, 2);
+    harness.hosting.role = ReplicaRole::Learner;
+    harness.publish_topology(&[]);
+    harness.sync();
+    let request = harness.wait_for_request();
+    harness.receive_records(&request, &[(1, 1), (2, 3)], 3..=6);
+    harness.start_batch();
+    harness.end_request(&request, ReadItem::LogEnd { slot: SLOT, commit_lsn: 6 });
+    harness.end_batch();
+    assert_eq!(harness.durable.promised_incarnation, Incarnation::DEPARTED);
+    assert_eq!(harness.replica.get_status().ready_learner_slots, []);
+    harness.sync();
+    assert_eq!(harness.durable.promised_incarnation, Incarnation::NONE);
+    assert_eq!(harness.replica.get_status().ready_learner_slots, [RANGE]);
+
+    // A switch can still follow that report after the copy is cancelled.
+    harness.replica.handle_topology(&[], Vec::new(), harness.now);
+    harness.sync();
+    assert_eq!(harness.durable.promised_incarnation, Incarnation::NONE);
+}
+
 /// Otherwise two equally lagging replicas exchange snapshots forever.
 #[test]
 fn snapshot_for_gap_must_be_newer_than_log() {
