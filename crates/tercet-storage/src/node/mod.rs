@@ -354,8 +354,8 @@ impl<F: FileSystem> StorageNode<F> {
             lagging_slot_count: status.replica.lagging_slot_count
                 + status.replica.corrupt_slot_count
                 - status.replica.disputed_slot_count,
-            digest_mismatch_count: (status.digest_mismatch_count)
-                .max(status.replica.disputed_slot_count.into()),
+            // The scrub's count outlasts the repair, and is also raised on the correct replica.
+            digest_mismatch_count: status.replica.disputed_slot_count.into(),
             learner_ready: status.replica.ready_learner_slots,
             proven_slot_count: status.replica.proven_slot_count,
             has_blocked_io: false,

@@ -241,3 +241,14 @@ fn only_a_former_member_that_has_completed_no_copy_since_reports_lost_changes() 
         assert_eq!(result.is_err(), expects_loss, "{history:?}: {result:?}");
     }
 }
+
+#[test]
+fn report_counts_a_digest_mismatch_only_while_the_slot_is_disputed() {
+    let node = start_member(boot_disk(&SimulatedDisk::new(0), &build_options()));
+    node.set_digest_mismatch_count(1);
+    for is_disputed in [true, false] {
+        node.lock_replica().set_disputed(0, is_disputed);
+        node.run_maintenance(Time(0)).unwrap();
+        assert_eq!(node.build_report(Time(0)).digest_mismatch_count, u64::from(is_disputed));
+    }
+}
