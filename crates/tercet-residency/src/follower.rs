@@ -312,7 +312,10 @@ impl Follower {
         };
         self.release_reservation();
         // The claim's `EpochStart` follows `adopted`. Anything later is from a later owner.
-        let is_adopted = state.position == adopted || state.position.lsn == adopted.lsn + 1;
+        // `add_records` lets only an `EpochStart` change the epoch.
+        let is_epoch_start =
+            state.position.lsn == adopted.lsn + 1 && state.position.epoch > adopted.epoch;
+        let is_adopted = state.position == adopted || is_epoch_start;
         let is_exact = state.exact_lsn <= adopted.lsn + 1;
         if is_adopted && is_exact { Ok(Some(state.table)) } else { Err(Diverged) }
     }
@@ -643,7 +646,19 @@ mod tests {
             follower.take_table(adopted).map(|table| table.is_some())
         };
         let actual = [take_at(1, 6), take_at(1, 5), take_at(1, 4), take_at(1, 3), take_at(2, 5)];
-        assert_eq!(actual, [Ok(false), Ok(true), Ok(true), Err(Diverged), Err(Diverged)]);
+        assert_eq!(actual, [Ok(false), Ok(true), Err(Diverged), Err(Diverged), Err(Diverged)]);
+    }
+
+    #[test]
+    fn record_after_the_adopted_position_must_start_a_higher_epoch() {
+        let take_after = |adopted_epoch| {
+            let (follower, kind) = (create_follower(), RecordKind::EpochStart);
+            let header = RecordHeader { slot: 0, epoch: Epoch(2), lsn: 2, kind, timestamp_ms: 0 };
+            follower.add_records([make_record(1, 1, &[]), Record::new(header, &[])]).unwrap();
+            let adopted = LogPosition { epoch: Epoch(adopted_epoch), lsn: 1 };
+            follower.take_table(adopted).map(|table| table.is_some())
+        };
+        assert_eq!([1, 2, 3].map(take_after), [Ok(true), Err(Diverged), Err(Diverged)]);
     }
 
     #[test]
