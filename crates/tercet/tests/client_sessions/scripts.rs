@@ -72,6 +72,19 @@ fn endless_script_does_not_prevent_a_handoff() {
     assert_eq!(cluster.connect().call_until_success(["EXISTS", "k"]).as_integer(), Some(0));
 }
 
+/// The slots of a node that registers late after a restart are taken over, and then return.
+fn wait_until_stable(cluster: &Cluster) {
+    wait_until("every compute node has slots, and none is moving", DEFAULT_TIMEOUT, || {
+        let output = cluster.build_command(&["status", "--json"]).output().unwrap();
+        serde_json::from_slice::<serde_json::Value>(&output.stdout).is_ok_and(|status| {
+            let mut nodes = status["compute_nodes"].as_array().unwrap().iter();
+            status["is_stable"] == true
+                && status["problems"].as_array().unwrap().is_empty()
+                && nodes.all(|node| node["slot_count"].as_u64().unwrap() > 0)
+        })
+    });
+}
+
 #[test]
 fn functions_reach_every_node_and_survive_a_restart() {
     let mut cluster = Cluster::start();
@@ -79,6 +92,7 @@ fn functions_reach_every_node_and_survive_a_restart() {
     let reply = Client::connect_to_first(&cluster).0.call(["FUNCTION", "LOAD", library]);
     assert_eq!(reply.as_str(), Some("counter"));
     for expected in ["1", "2"] {
+        wait_until_stable(&cluster);
         for key in ["a", "b", "c"] {
             Client::connect_to_owner(&cluster, key)
                 .assert_replies(&format!("FCALL increment 1 {key}"), expected);
