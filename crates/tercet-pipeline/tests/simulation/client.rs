@@ -374,14 +374,23 @@ impl Client {
         cluster.add_trace(|| format!("to node {node} in {delay:?}, {is_fragmented}: {request:?}"));
     }
 
+    fn may_update_map(&self, cluster: &Cluster) -> bool {
+        !self.scenario.keeps_stale_map || (0..NODE_COUNT).all(|node| !cluster.is_down(node))
+    }
+
     fn reload_map(&mut self, cluster: &Cluster) {
+        if !self.may_update_map(cluster) {
+            return;
+        }
         self.owners = (0..SLOT_COUNT).map(|slot| cluster.get_owner(slot)).collect();
         (self.known_version, self.dropped_node) = (cluster.topology_version, None);
     }
 
     fn handle_reply(&mut self, cluster: &mut Cluster, request: Request, reply: Reply) {
         let (library, redirect) = (self.scenario.library, reply.find_redirect());
-        redirect.inspect(|&(slot, node)| self.owners[usize::from(slot)] = node);
+        if let Some((slot, node)) = redirect.filter(|_| self.may_update_map(cluster)) {
+            self.owners[usize::from(slot)] = node;
+        }
         if redirect.is_some() && self.dropped_node.is_some() {
             self.reload_map(cluster);
         }

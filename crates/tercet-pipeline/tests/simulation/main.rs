@@ -366,3 +366,10 @@ fn known_issue_slot_that_returns_reorders_redirected_requests() {
         assert!(matches!(violation, Violation::Reordered(_)), "{violation:?}");
     }
 }
+
+/// A stale map is the presumed cause of GLIDE's reordered pipelines after two of three nodes have crashed.
+#[test]
+fn known_issue_stale_map_of_glide_outlasts_the_retry_window() {
+    let scenario = make_single_fault_scenario(GLIDE, PlainPipelines, &[Crash]);
+    expect_reordered_request(Scenario { keeps_stale_map: true, ..scenario });
+}

@@ -62,6 +62,8 @@ pub struct Scenario {
     pub is_idle: bool,
     /// Such callers open their connections to the surviving nodes only on first use.
     pub connects_lazily: bool,
+    /// The library learns no new owner while a node is down.
+    pub keeps_stale_map: bool,
     /// If not 0, a new connection's handshake and a reload of the map take up to this long each. A redirect
     /// then starts a reload, which closes the connections that are still opening to nodes without slots.
     pub max_handshake_ms: u64,
@@ -91,6 +93,7 @@ impl Scenario {
             max_delay_ms: 120,
             is_idle: false,
             connects_lazily: false,
+            keeps_stale_map: false,
             max_handshake_ms: 0,
             max_gap_ms: 40,
             client_timeout: None,

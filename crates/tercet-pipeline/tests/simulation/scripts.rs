@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tercet_log::{Slot, Time};
+use tercet_testkit::expect_known_failure;
 
 use crate::cluster::Fault::{self, *};
 use crate::cluster::{Cluster, NodeIndex};
@@ -302,4 +303,21 @@ fn unconfirmed_write_is_not_retried_by_a_library_that_leaves_a_silent_node() {
         run.start_fault(Takeover, 0, 250).send(&[(Write, 0)]).advance(600);
         run.assert_codes("UNKNOWNOUTCOME");
     }
+}
+
+/// go-redis returns the error of its last attempt, which says that the write has had no effect.
+#[test]
+fn known_issue_retry_of_an_executed_write_gets_cluster_down() {
+    let mut run = Run::new(GO_REDIS);
+    run.send(&[(Write, 0)]).advance(1).assert_codes("");
+    run.start_fault(StorageOutage, 0, 5000).advance(2000).take_codes();
+    // The library has timed out without reading a reply, and repeats the write on a new connection.
+    let write = run.cluster.slots[0].log[0];
+    run.cluster.add_doubts(vec![write.compute_digest()]);
+    run.session = Session::new(Scenario::new(GO_REDIS, &[]), 0, run.cluster.now);
+    let code = run.send(&[(Write, 0)]).advance(500).take_codes();
+    run.advance(5000);
+    assert_eq!(run.cluster.slots[0].log, [write]);
+    assert!(["CLUSTERDOWN", "UNKNOWNOUTCOME"].contains(&code.as_str()), "{code}");
+    expect_known_failure(if code == "CLUSTERDOWN" { Err(code) } else { Ok(()) });
 }
