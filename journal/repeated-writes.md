@@ -19,7 +19,7 @@ Those of ioredis and GLIDE stay for their order, and that of redis-rs for its WA
 | The client's address in the digest | Left out without a measurement. A proxy or NAT can give the retry another one |
 | Guard every client | Not done. A client without a name or handshake looks like `redis-cli` or a tool, which repeats nothing. phpredis therefore stays exposed |
 
-A script's source is no part of its digest, since `EVAL` follows `NOSCRIPT`. Only 1 KiB of each end of an argument is hashed. Both can only add refusals.
+Whole arguments are hashed. A script counts by its SHA-1, since `EVAL` follows `NOSCRIPT`.
 
 ## What remains
 
@@ -29,6 +29,7 @@ Equal calls cannot be told apart, so a new one can use up the refusal of a retry
 ## Wrong guesses
 
 - A reset seemed to prove a lost reply, but Jedis closes every connection with one. A close now leaves writes in doubt only if a reply had been awaited for 150 ms, so that `nc` or a half-close leaves none.
+- Hashing only 1 KiB of each end of an argument, and no script, seemed only to add refusals. But a new write then [uses up another's refusal](fixes/long-values-share-digest.md), whose retry executes.
 - Deleting redis-py's window exposed a transaction that it [repeats in parts](fixes/redis-py-sends-multi-alone.md), which has no digest of its own.
 
 ## Measurements

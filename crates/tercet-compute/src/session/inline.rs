@@ -120,12 +120,13 @@ impl Batch {
             return None;
         }
         let mut execution = state.create_execution(self.now, state.may_read_committed(spec));
-        let request = (access != Access::Read && state.may_repeat_writes()).then(|| {
+        let cost = self.attach_slot(state, &mut execution, spec, slot, arguments)?;
+        let is_inline_write = access != Access::Read && cost <= self.max_cost;
+        let request = (is_inline_write && state.may_repeat_writes()).then(|| {
             let mut hasher = RequestHasher::default();
             hasher.add_command(spec, arguments);
             hasher.finish(slot)
         });
-        let cost = self.attach_slot(state, &mut execution, spec, slot, arguments)?;
         if request.is_some_and(|request| {
             node.ownership.doubts.refuses_write(request, false, self.arrival.monotonic)
         }) {

@@ -12,6 +12,7 @@ mod undelivered;
 use tercet_commands::{CommandError, CommandSpec, Handler, ServerCommand};
 use tercet_log::Slot;
 use tercet_log::message::RequestDigest;
+use tercet_scripting::{compute_digest, parse_digest};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::claim::ClaimedRequests;
@@ -20,9 +21,6 @@ pub use self::torn_transaction::LoneMulti;
 pub use self::undelivered::UndeliveredWrites;
 use crate::{ClientProfile, PipelineState};
 
-/// Of a longer argument, only this much of each end is hashed.
-const MAX_HASHED_LENGTH: usize = 1 << 10;
-
 /// Computes the digest of a command, or of a transaction's commands. All nodes must agree on it.
 #[derive(Default)]
 pub struct RequestHasher(u64);
@@ -30,21 +28,21 @@ pub struct RequestHasher(u64);
 impl RequestHasher {
     #[inline]
     pub fn add_command(&mut self, spec: &CommandSpec, arguments: &[&[u8]]) {
-        let (name, first_index) = match spec.handler {
+        let script_digest = match spec.handler {
             // A library repeats a transaction without it.
             Handler::Server(ServerCommand::Watch) => return,
             // After NOSCRIPT, the source replaces the script's digest.
-            Handler::Server(ServerCommand::Eval | ServerCommand::EvalSha) => ("eval", 2),
-            _ => (spec.name, 1),
+            Handler::Server(ServerCommand::Eval) => Some(compute_digest(arguments[1])),
+            Handler::Server(ServerCommand::EvalSha) => parse_digest(arguments[1]),
+            _ => None,
         };
-        self.0 = xxh3_64_with_seed(name.as_bytes(), self.0);
-        for argument in &arguments[first_index..] {
-            let (head, rest) = argument.split_at(argument.len().min(MAX_HASHED_LENGTH));
-            self.0 = xxh3_64_with_seed(head, self.0);
-            if !rest.is_empty() {
-                let tail = &rest[rest.len().saturating_sub(MAX_HASHED_LENGTH)..];
-                self.0 = xxh3_64_with_seed(tail, self.0 ^ rest.len() as u64);
-            }
+        let (name, arguments) = match &script_digest {
+            Some(digest) => (&digest[..], &arguments[2..]),
+            None => (spec.name.as_bytes(), &arguments[1..]),
+        };
+        self.0 = xxh3_64_with_seed(name, self.0);
+        for argument in arguments {
+            self.0 = xxh3_64_with_seed(argument, self.0);
         }
     }
 
@@ -93,16 +91,27 @@ mod tests {
     #[test]
     fn forms_of_one_request_have_one_digest() {
         assert_eq!(compute_digest("incr a"), compute_digest("WATCH a\nINCR a"));
-        assert_eq!(compute_digest("EVAL source 1 a b"), compute_digest("EVALSHA 1234 1 a b"));
+        assert_eq!(
+            compute_digest("EVAL abc 1 a b"),
+            compute_digest("EVALSHA A9993E364706816ABA3E25717850C26C9CD0D89D 1 a b")
+        );
     }
 
     #[test]
     fn different_requests_have_different_digests() {
-        let padding = "x".repeat(3 * MAX_HASHED_LENGTH);
-        let long_values = ["", "x", "y"].map(|suffix| format!("SET a {padding}{suffix}"));
-        let requests =
-            ["INCR a", "DECR a", "INCR a\nINCR a", "SET a bc", "SET ab c", "SET a ", "EVAL s 1 a"];
+        let padding = "x".repeat(10_000);
+        let long_values = ["", "x", "y"].map(|middle| format!("SET a {padding}{middle}{padding}"));
+        let requests = [
+            "INCR a",
+            "DECR a",
+            "INCR a\nINCR a",
+            "SET a bc",
+            "SET ab c",
+            "SET a ",
+            "EVAL s 1 a",
+            "EVAL t 1 a",
+        ];
         let requests = requests.into_iter().chain(long_values.iter().map(String::as_str));
-        assert_eq!(std::collections::BTreeSet::from_iter(requests.map(compute_digest)).len(), 10);
+        assert_eq!(std::collections::BTreeSet::from_iter(requests.map(compute_digest)).len(), 11);
     }
 }
