@@ -284,6 +284,26 @@ fn check_subscriber_command(spec: &CommandSpec) -> CommandResult {
     }
 }
 
+impl SessionState {
+    /// Keeps the commands behind a refused MULTI from executing singly (P4).
+    #[cold]
+    pub(super) fn handle_refused_multi(&mut self, error: &CommandError) {
+        let refuses_all_writes = !self.is_authenticated
+            || (self.protocol == Protocol::Resp2 && self.client.is_subscribed());
+        if self.pipeline.get_hop_count() > 0 {
+            // The client has had OK from the forwarding node, which also sends the EXEC.
+            self.begin_transaction();
+            self.transaction.as_mut().expect("a transaction has begun").has_error = true;
+        } else if self.transaction.is_none()
+            && !refuses_all_writes
+            && !matches!(error, CommandError::WrongArity(_))
+        {
+            // A pooled connection may never get the EXEC that would end an aborted transaction.
+            self.client.request_close();
+        }
+    }
+}
+
 #[cold]
 pub(super) fn reject_request(
     state: &mut SessionState,
@@ -302,9 +322,8 @@ pub(super) fn reject_request(
     let is_command = |command| {
         spec.is_some_and(|spec| matches!(spec.handler, Handler::Server(other) if other == command))
     };
-    // The client has had OK for a forwarded MULTI, so its commands must not execute singly (P4).
-    if is_command(ServerCommand::Multi) && state.pipeline.get_hop_count() > 0 {
-        state.begin_transaction();
+    if is_command(ServerCommand::Multi) {
+        state.handle_refused_multi(&error);
     }
     if is_command(ServerCommand::Exec) {
         error = make_abort_error(&error);

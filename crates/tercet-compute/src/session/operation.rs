@@ -67,6 +67,11 @@ pub(super) fn start(
         let dependency = result.unwrap_or_else(|error| {
             reply.clear();
             state.record_operation_error(&error);
+            if matches!(spec.handler, Handler::Server(ServerCommand::Multi))
+                && state.transaction.is_none()
+            {
+                state.handle_refused_multi(&error);
+            }
             if spec.flags.contains(CommandFlags::BLOCKING) {
                 state.pipeline.record_blocking_error(&error);
             }
@@ -212,7 +217,9 @@ async fn run_command(
             }
             Wakeup::Retry => *command = blocked.get_command().clone(),
         }
-        state.client.undelivered_writes.lock().remove_last_write();
+        if access != Access::Read {
+            state.client.undelivered_writes.lock().remove_last_write();
+        }
         state.finish_wait(WaitReason::Data)?;
         previous_block = Some(blocked);
         state.arrival = read_clocks();

@@ -21,6 +21,7 @@ use crate::clients::BlockState;
 use crate::node::Node;
 use crate::owned_command::OwnedCommand;
 use crate::replication::read_time;
+use crate::slots::Access;
 
 /// No write waits for longer between its arrival and its admission.
 const MAX_ADMISSION_DELAY: Duration = Duration::from_secs(60);
@@ -81,6 +82,9 @@ impl SessionState {
             None if later_input.is_empty()
                 && matches!(spec.handler, Handler::Server(ServerCommand::Multi)) =>
             {
+                if read_time() < arrival + LoneMulti::INPUT_TIMEOUT {
+                    return Poll::Pending;
+                }
                 return self.node.poll_lone_multi(arrival);
             }
             Some(slot)
@@ -161,8 +165,15 @@ impl Session {
         if self.client.has_undelivered_writes.load(Relaxed) {
             let (client, now) = (&self.client, read_time());
             let is_blocked = client.block_state.load() == BlockState::Blocked;
-            let requests =
-                client.undelivered_writes.lock().take_doubts(client.has_hung_up(), is_blocked, now);
+            let mut writes = client.undelivered_writes.lock();
+            if is_blocked && client.has_hung_up() && self.replies.is_empty() {
+                writes.remove_answered_writes(client.get_profile(), self.output_time, now);
+            }
+            // A blocked read has no digest to omit.
+            let is_write = |spec| Access::from_command(spec) != Access::Read;
+            let is_blocked_write = is_blocked && client.find_last_command().is_some_and(is_write);
+            let requests = writes.take_doubts(client.has_hung_up(), is_blocked_write, now);
+            drop(writes);
             self.worker.node.ownership.doubts.add_writes(&requests);
         }
     }

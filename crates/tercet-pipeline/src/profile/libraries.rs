@@ -91,6 +91,7 @@ const CONFORMING: ClientProfile = ClientProfile {
     move_policy: MovePolicy::Unsubscribe,
     shard_subscriber: ShardSubscriber::Owner,
     repeats_unanswered_writes: false,
+    keeps_received_replies: false,
     repeats_pipeline_after_first_error: false,
     repeats_failures_after_first_error: false,
     repeats_writes_after_cluster_down: false,
@@ -187,6 +188,7 @@ const UNNAMED_GO_REDIS: ClientProfile = ClientProfile {
 
 const IOREDIS: ClientProfile = ClientProfile {
     repeats_unanswered_writes: true,
+    keeps_received_replies: true,
     // Its retries await a reload of the map, which takes 1 s for each silent node that it asks. It
     // closes the connection to such a node, and repeats those requests, 2 s after that.
     failover_retry: FailoverRetry {
@@ -228,6 +230,7 @@ const UNNAMED_IOREDIS_6: ClientProfile =
 
 const JEDIS: ClientProfile = ClientProfile {
     repeats_unanswered_writes: true,
+    keeps_received_replies: true,
     forwarding: Some(Policy::Pipelines),
     callers: Callers::One,
     move_policy: MovePolicy::Keep,
@@ -240,6 +243,7 @@ const JEDIS_WITH_PUSHES: ClientProfile =
 
 const LETTUCE: ClientProfile = ClientProfile {
     repeats_unanswered_writes: true,
+    keeps_received_replies: true,
     replay_rule: Some(ReplayRule::OnReconnection),
     move_policy: MovePolicy::Keep,
     shard_subscriber: ShardSubscriber::AnyNode,

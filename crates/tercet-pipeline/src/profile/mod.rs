@@ -106,6 +106,8 @@ pub struct ClientProfile {
     pub shard_subscriber: ShardSubscriber,
     /// After a closed connection or a timeout, it may send a write again that has had no reply.
     pub repeats_unanswered_writes: bool,
+    /// It then repeats none whose reply it has read. Others may repeat the whole pipeline.
+    pub keeps_received_replies: bool,
     /// If a node's first reply is TRYAGAIN or CLUSTERDOWN, it repeats all of that node's requests.
     pub repeats_pipeline_after_first_error: bool,
     /// If a node's first error is retryable, it repeats all that have failed, also with UNKNOWNOUTCOME.
@@ -142,7 +144,7 @@ pub struct ClientProfile {
     pub routes_watch_separately: bool,
     /// It repeats only the refused commands of a transaction, unless EXEC is refused.
     pub repeats_queued_commands_singly: bool,
-    /// After a lost connection it does so with MULTI too, which otherwise never comes alone.
+    /// After a lost connection it does so with MULTI too, whose reply it otherwise never awaits.
     pub repeats_multi_alone: bool,
     /// It reads a push after it has routed a pipeline's first request. The later ones would follow
     /// the new map, and overtake that one's redirect. Or it takes the push for that request's reply.

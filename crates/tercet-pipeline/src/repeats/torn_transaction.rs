@@ -22,6 +22,10 @@ const MAX_RETRY_DURATION: Duration = Duration::from_millis(5500);
 pub struct LoneMulti(pub Time);
 
 impl LoneMulti {
+    /// A MULTI is alone if no input follows it for this long. The library sends an ordinary transaction's
+    /// MULTI in its own segment if a large command follows, but does not await the reply.
+    pub const INPUT_TIMEOUT: Duration = Duration::from_millis(150);
+
     /// For a write outside a transaction.
     #[inline]
     pub fn refuses_write(self, get_recovery: impl FnOnce() -> SlotRecovery, arrival: Time) -> bool {

@@ -87,6 +87,19 @@ impl UndeliveredWrites {
         self.writes.iter().take_while(is_overdue).map(|write| write.0)
     }
 
+    /// Call before [`Self::take_doubts`] if the client has hung up while the last command is blocked, and
+    /// all earlier replies were sent by `output_time`.
+    pub fn remove_answered_writes(
+        &mut self,
+        profile: &ClientProfile,
+        output_time: Time,
+        now: Time,
+    ) {
+        if profile.keeps_received_replies && output_time + PARK_TIMEOUT <= now {
+            self.current_count = 0;
+        }
+    }
+
     /// Call when the connection ends, or its input does. Returns the writes that are then in doubt.
     ///
     /// A client that closes sooner than after a timeout wants no replies, or has only half-closed. A
@@ -154,6 +167,17 @@ mod tests {
         let mut writes = make_stalled_connection();
         writes.finish_turn(find_profile("ioredis"), false, Some(1), make_time(1150));
         assert_eq!(Vec::from_iter(writes.list_renewals(make_time(1200))), [make_request(3)]);
+    }
+
+    #[test]
+    fn write_answered_long_before_a_hangup_is_in_doubt_only_if_the_library_repeats_it() {
+        let cases = [("ioredis", 2000), ("jedis", 2000), ("ioredis", 1200), ("redis-py", 2000)];
+        let counts = cases.map(|(name, time)| {
+            let mut writes = make_stalled_connection();
+            writes.remove_answered_writes(find_profile(name), make_time(1100), make_time(time));
+            writes.take_doubts(true, true, make_time(time)).len()
+        });
+        assert_eq!(counts, [0, 0, 1, 1]);
     }
 
     #[test]

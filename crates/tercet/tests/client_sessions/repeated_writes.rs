@@ -97,6 +97,31 @@ fn write_is_in_doubt_once_its_client_has_given_up_waiting() {
 }
 
 #[test]
+fn write_before_a_blocked_read_is_in_doubt_after_a_timeout() {
+    let cluster = start_single_node();
+    let [mut worker, mut client] = [(); 2].map(|()| connect_redis_py(&cluster, "a"));
+    worker.assert_replies("INCR a\nXREAD BLOCK 0 STREAMS {a}empty $", "1");
+    client.wait_for_blocked_clients(1);
+    std::thread::sleep(Duration::from_millis(200));
+    worker.close();
+    client.wait_for_reply("INFO clients", "blocked_clients:0");
+    assert_refusal(&mut client, "INCR a");
+}
+
+#[test]
+fn answered_write_of_a_worker_that_exits_while_blocked_is_not_in_doubt() {
+    let cluster = start_single_node();
+    let [mut worker, mut client] =
+        [(); 2].map(|()| Client::connect_to_first(&cluster).set_library("ioredis", "5.11.1"));
+    worker.assert_replies("INCR a\nBLPOP {a}empty 0", "1");
+    client.wait_for_blocked_clients(1);
+    std::thread::sleep(Duration::from_millis(300));
+    worker.close();
+    client.wait_for_reply("INFO clients", "blocked_clients:0");
+    client.assert_replies("INCR a", "2");
+}
+
+#[test]
 fn forwarded_write_is_in_doubt_once_the_forwarding_node_has_crashed() {
     let cluster = Cluster::start();
     let (forwarder, mut client) = (cluster.find_owner("a"), connect_redis_py(&cluster, "b"));
@@ -117,14 +142,44 @@ fn lone_multi_opens_no_transaction_during_a_failure_and_refuses_its_writes() {
     let (mut client, mut is_refused) = (connect_redis_py(&cluster, "a"), false);
     wait_until("the write follows MULTI without a stall", DEFAULT_TIMEOUT, || {
         let start = Instant::now();
+        pooled_client = connect_redis_py(&cluster, "b");
         pooled_client.assert_replies("MULTI", "-UNKNOWNOUTCOME The command was not executed...");
         is_refused =
             client.call("INCR a").as_error().is_some_and(|error| error.contains("just recovered"));
         start.elapsed().as_secs() < 5
     });
     assert!(is_refused);
-    pooled_client.assert_replies("INCR b", "1");
+    pooled_client.assert_closed();
+    connect_redis_py(&cluster, "b").assert_replies("INCR b", "1");
     client.assert_replies("MULTI\nSET a 5\nEXEC", "+OK | +QUEUED | [+OK]");
+}
+
+/// With hiredis, redis-py sends MULTI in its own segment if a large command follows.
+#[test]
+fn transaction_whose_multi_has_its_own_segment_executes_after_a_takeover() {
+    let cluster = Cluster::start();
+    kill_owner(&cluster);
+    wait_until("the commands follow MULTI without a stall", DEFAULT_TIMEOUT, || {
+        let (mut client, start) = (connect_redis_py(&cluster, "b"), Instant::now());
+        client.send("MULTI");
+        std::thread::sleep(Duration::from_millis(30));
+        client.send("SET b 1\nEXEC");
+        let is_prompt = start.elapsed() < Duration::from_millis(100);
+        if is_prompt {
+            client.assert_received("+OK | +QUEUED | [+OK]");
+        }
+        is_prompt
+    });
+}
+
+#[test]
+fn commands_behind_a_denied_multi_do_not_execute() {
+    let cluster = start_single_node();
+    let [mut client, mut observer] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    client.assert_replies("ACL SETUSER app on nopass ~* +@all -multi\nAUTH app x", "+OK | +OK");
+    client.assert_replies("MULTI\nINCR a\nEXEC", "-NOPERM...");
+    client.assert_closed();
+    observer.assert_replies("EXISTS a", "0");
 }
 
 #[test]
