@@ -39,6 +39,7 @@ const BULK_COMMANDS: &str = "\
     dump t|dump h|dump l|dump x|dump s|sort l alpha store d|sort t alpha store d|\
     xadd x * < # v >|xdel x < @-1 >|xack x g < @-1 >|xclaim x g q 0 < @-1 >|xnack x g fail ids N < @-1 >|\
     xdelex x delref ids N < @-1 >|xackdel x g delref ids N < @-1 >|xtrim x maxlen 0 delref|\
+    xadd x maxlen 0 delref * f v|\
     xadd x nomkstream maxlen ~ 0 delref * f v|xdelex u delref ids 9 1-1 2-1 3-1 4-1 5-1 6-1 7-1 8-1 9-1|xtrim u maxlen 0 delref|\
     xreadgroup group g q claim 0 streams x >|xreadgroup count 99999999 group g c streams x 0|\
     setrange d 20000000 v|setbit s 160000000 1|bitfield d < set u8 #@ 1 >|\
@@ -308,7 +309,9 @@ fn check_small_stream_commands() {
         TestSlot::new(Shape { name_bytes: 100, element_bytes: 8, element_count: 20_000 });
     slot.restore_key("x");
     slot.execute_setup("xclaim x g c 0 500-1 idle 900");
+    slot.execute_setup("xgroup create x late 0");
     for case in [
+        "xadd x maxlen 10 acked * f v",
         "xtrim x minid 10 delref",
         "xadd x minid 20 acked * f v",
         "xreadgroup group g q streams x 0",

@@ -36,22 +36,18 @@ impl SessionState {
         commands: &[OwnedCommand],
     ) -> CommandResult {
         let (profile, doubts) = (self.client.get_profile(), &self.node.ownership.doubts);
-        let find_watched_key = |command: &OwnedCommand| {
-            let arguments = command.get_arguments();
-            let mut digests =
-                command.spec.get_keys(&arguments).map(|key| compute_watch_digest(slot, key));
-            digests.find(|&digest| doubts.contains(digest, self.arrival.monotonic))
-        };
-        let may_have_watch = profile.routes_watch_separately && doubts.has_doubts(slot);
-        let watched_key =
-            may_have_watch.then(|| commands.iter().find_map(find_watched_key)).flatten();
-        watched_key.inspect(|&digest| doubts.record_refusal(digest));
         let service_start = self.node.slots.get_service_start(slot);
-        self.watch_history.admit_unwatched_transaction(
-            profile,
-            service_start,
-            watched_key.is_some(),
-        )
+        let mut has_watched_key = false;
+        if profile.routes_watch_separately && doubts.has_doubts(slot) {
+            for command in commands {
+                for key in command.spec.get_keys(&command.get_arguments()) {
+                    let digest = compute_watch_digest(slot, key);
+                    has_watched_key |= doubts.contains(digest, self.arrival.monotonic)
+                        && self.refused_watches.record_key(digest, service_start);
+                }
+            }
+        }
+        self.watch_history.admit_unwatched_transaction(profile, service_start, has_watched_key)
     }
 
     /// Call before a command for `slot` becomes an operation, or starts a pipeline with a MOVED.

@@ -8,7 +8,8 @@ use std::time::Duration;
 use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec, Handler};
 use tercet_log::{Slot, Time};
 use tercet_pipeline::{
-    Outcome, PipelineState, RedirectLoop, RedirectedConnection, SlotScope, WatchHistory,
+    Outcome, PipelineState, RedirectLoop, RedirectedConnection, RefusedWatches, SlotScope,
+    WatchHistory,
 };
 use tercet_resp::Protocol;
 
@@ -65,6 +66,7 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub transaction: Option<QueuedTransaction>,
     pub watches: Option<Watches>,
     pub(super) watch_history: WatchHistory,
+    pub(super) refused_watches: RefusedWatches,
     pub fence: Fence,
     pub tracking: Option<(Arc<Tracker>, TrackingMode)>,
     /// How many commands, the current one included, CLIENT CACHING still applies to.
@@ -145,6 +147,7 @@ impl SessionState {
             transaction: None,
             watches: None,
             watch_history: WatchHistory::default(),
+            refused_watches: RefusedWatches::default(),
             fence: Fence::default(),
             tracking: None,
             caching_command_count: 0,

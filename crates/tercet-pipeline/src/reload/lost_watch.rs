@@ -2,7 +2,7 @@
 //!
 //! A library that routes each command separately sends MULTI to EXEC alone after a change of owner.
 //! Two things distinguish that from an unconditional transaction: it uses a key that was watched on the
-//! former owner, or its connection has only had watched ones. A wrong guess costs one error, and the retry executes.
+//! former owner, or its connection has only had watched ones. A wrong guess costs each connection one error, and its retry executes.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use crate::refusal::make_unretried_error;
 use crate::{ClientProfile, DocumentedError};
 
 /// A client can leave a WATCH open for good, since its UNWATCH may go to any node.
-const MAX_WATCH_AGE: Duration = Duration::from_secs(60);
+pub(crate) const MAX_WATCH_AGE: Duration = Duration::from_secs(60);
 const MAX_WATCHED_KEY_COUNT: usize = 1024;
 
 /// Reaches the slot's next owner like [that of a write](crate::RequestHasher). Its highest bits are 01.
@@ -45,6 +45,23 @@ impl WatchedKeys {
     pub fn list_renewals(&mut self, now: Time) -> impl Iterator<Item = RequestDigest> {
         self.0.retain(|entry| now < entry.1 + MAX_WATCH_AGE);
         self.0.iter().map(|entry| entry.0)
+    }
+}
+
+/// The watched keys for which a connection has been refused, each with its slot's start of service. The
+/// owner cannot tell whose WATCH it was, so one connection's refusal must not admit another.
+#[derive(Default)]
+pub struct RefusedWatches(VecDeque<(RequestDigest, Time)>);
+
+impl RefusedWatches {
+    /// Returns whether a transaction that uses the key of `digest` must be refused.
+    pub fn record_key(&mut self, digest: RequestDigest, service_start: Time) -> bool {
+        let is_new = !self.0.contains(&(digest, service_start));
+        if is_new {
+            self.0.truncate(MAX_WATCHED_KEY_COUNT - 1);
+            self.0.push_front((digest, service_start));
+        }
+        is_new
     }
 }
 

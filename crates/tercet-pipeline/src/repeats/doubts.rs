@@ -6,6 +6,8 @@ use std::time::Duration;
 use tercet_log::message::{MAX_RETRY_DELAY, RequestDigest, StoredDoubt};
 use tercet_log::{Slot, Time};
 
+use crate::reload::{MAX_WATCH_AGE, is_watch_digest};
+
 /// A count includes acknowledged writes. This ends the refusals of a caller that sends one request again
 /// and again, and pauses after each error.
 const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(3);
@@ -51,10 +53,9 @@ impl SlotDoubts {
         let wildcard = WILDCARDS.iter().find(|wildcard| wildcard.value == request.value);
         let doubt = self.0.entry(request).or_default();
         let count = if now < doubt.deadline { doubt.count.saturating_add(1) } else { 1 };
-        *doubt = Doubt {
-            count,
-            deadline: now + wildcard.map_or(MAX_RETRY_DELAY, |wildcard| wildcard.lifetime),
-        };
+        let lifetime = if is_watch_digest(&request) { MAX_WATCH_AGE } else { MAX_RETRY_DELAY };
+        let deadline = now + wildcard.map_or(lifetime, |wildcard| wildcard.lifetime);
+        *doubt = Doubt { count, deadline };
         doubt.to_stored(request, now)
     }
 

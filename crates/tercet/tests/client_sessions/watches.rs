@@ -97,6 +97,21 @@ fn transaction_fails_if_its_client_has_reloaded_the_map_since_watch() {
         .assert_replies("WATCH k\nMULTI\nSET k 1 GET\nEXEC", "+OK | +OK | +QUEUED | ['new']");
 }
 
+#[test]
+fn each_connection_is_refused_once_for_a_key_that_was_watched_before_a_move() {
+    let cluster = Cluster::start();
+    let connect = || Client::connect_to_owner(&cluster, "k").set_library("ioredis", "6.2.0");
+    let mut old_connections = [connect(), connect()];
+    old_connections.iter_mut().for_each(|client| client.assert_replies("WATCH k", "+OK"));
+    drain_owner(&cluster, "k");
+    cluster.connect().call_until_success(["SET", "k", "0"]);
+    for expected in 1..=20 {
+        let mut client = connect();
+        client.assert_replies("MULTI\nINCR k\nEXEC", "+OK | +QUEUED | -EXECABORT...");
+        client.assert_replies("MULTI\nINCR k\nEXEC", &format!("+OK | +QUEUED | [{expected}]"));
+    }
+}
+
 /// redis-rs replaces the connection on which it has followed a redirect to an unknown node.
 #[test]
 fn transaction_fails_if_its_watch_was_on_a_closed_connection() {

@@ -182,5 +182,10 @@ pub(crate) fn estimate_deletion_count(stream: &Stream, arguments: &[&[u8]]) -> u
         (Some(Threshold::MaxLength(length)), _) => stream.len().saturating_sub(length),
         (Some(Threshold::MinId(id)), _) => stream.estimate_count_before(id),
     };
-    count.min(trim.get_deletion_limit())
+    // ACKED keeps the entries that a group has yet to read.
+    let positions = stream.get_groups().values().map(|group| group.position.last_delivered_id);
+    let read_id =
+        positions.min().filter(|_| trim.policy == Some(ReferencePolicy::RequireAcknowledgement));
+    let read_count = read_id.map_or(usize::MAX, |id| 1 + stream.estimate_count_before(id));
+    count.min(read_count).min(trim.get_deletion_limit())
 }
