@@ -288,16 +288,16 @@ impl SessionState {
     /// Keeps the commands behind a refused MULTI from executing singly (P4).
     #[cold]
     pub(super) fn handle_refused_multi(&mut self, error: &CommandError) {
+        // A library would repeat its pipeline after a close, and be refused again each time.
+        let is_also_refused_by_redis = matches!(error, CommandError::WrongArity(_))
+            || matches!(error, CommandError::Coded(text) if text.starts_with("NOPERM"));
         let refuses_all_writes = !self.is_authenticated
             || (self.protocol == Protocol::Resp2 && self.client.is_subscribed());
         if self.pipeline.get_hop_count() > 0 {
             // The client has had OK from the forwarding node, which also sends the EXEC.
             self.begin_transaction();
             self.transaction.as_mut().expect("a transaction has begun").has_error = true;
-        } else if self.transaction.is_none()
-            && !refuses_all_writes
-            && !matches!(error, CommandError::WrongArity(_))
-        {
+        } else if self.transaction.is_none() && !refuses_all_writes && !is_also_refused_by_redis {
             // A pooled connection may never get the EXEC that would end an aborted transaction.
             self.client.request_close();
         }

@@ -154,7 +154,11 @@ impl Session {
     /// Call when the connection ends, or its input does.
     pub(super) fn abandon_undelivered_writes(&self) {
         // A library can replace a connection between WATCH and MULTI.
-        if self.client.activity.has_watches.load(Relaxed) {
+        let is_quit =
+            |spec: &CommandSpec| matches!(spec.handler, Handler::Server(ServerCommand::Quit));
+        if self.client.activity.has_watches.load(Relaxed)
+            && !self.client.find_last_command().is_some_and(is_quit)
+        {
             let mut watched_keys = std::mem::take(&mut *self.client.watched_keys.lock());
             self.worker
                 .node

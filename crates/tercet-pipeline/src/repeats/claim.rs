@@ -53,7 +53,7 @@ impl ClaimedRequests {
             .flat_map(|(request, count)| std::iter::repeat_n(request, count));
         // A watch is lost in a handoff too.
         let (watches, writes): (Vec<_>, Vec<_>) = requests.partition(is_watch_digest);
-        watches.into_iter().for_each(|watch| _ = doubts.add_write(watch, now));
+        watches.into_iter().for_each(|watch| doubts.add_moved_watch(watch, now));
         writes.into_iter().chain(wildcards.into_iter().flatten()).collect()
     }
 }

@@ -12,6 +12,10 @@ use crate::reload::{MAX_WATCH_AGE, is_watch_digest};
 /// and again, and pauses after each error.
 const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(3);
 
+/// A library that replaces a connection sends the transaction at once. Other connections close with a
+/// stale WATCH, because UNWATCH may go to any node.
+const CLOSED_WATCH_LIFETIME: Duration = Duration::from_secs(3);
+
 /// Stands for digests that are unknown, and refuses every write until the libraries' backoffs have ended.
 #[derive(Clone, Copy)]
 struct Wildcard {
@@ -53,10 +57,16 @@ impl SlotDoubts {
         let wildcard = WILDCARDS.iter().find(|wildcard| wildcard.value == request.value);
         let doubt = self.0.entry(request).or_default();
         let count = if now < doubt.deadline { doubt.count.saturating_add(1) } else { 1 };
-        let lifetime = if is_watch_digest(&request) { MAX_WATCH_AGE } else { MAX_RETRY_DELAY };
+        let lifetime =
+            if is_watch_digest(&request) { CLOSED_WATCH_LIFETIME } else { MAX_RETRY_DELAY };
         let deadline = now + wildcard.map_or(lifetime, |wildcard| wildcard.lifetime);
-        *doubt = Doubt { count, deadline };
+        *doubt = Doubt { count, deadline: deadline.max(doubt.deadline) };
         doubt.to_stored(request, now)
+    }
+
+    /// For a key that was watched on the slot's former owner.
+    pub(super) fn add_moved_watch(&mut self, request: RequestDigest, now: Time) {
+        self.0.insert(request, Doubt { count: 1, deadline: now + MAX_WATCH_AGE });
     }
 
     /// Adds what one replica has stored. Any replica may have missed a change.
@@ -127,6 +137,18 @@ mod tests {
         assert_eq!(collect_refusals(1, &[900, 900]), [900]);
         assert_eq!(collect_refusals(2, &[1, 2, 2]), [1, 2]);
         assert!(collect_refusals(1, &[1000]).is_empty());
+    }
+
+    #[test]
+    fn watch_of_a_closed_connection_ends_sooner_than_one_of_a_former_owner() {
+        let [closed, moved] = [b"a", b"b"].map(|key| crate::compute_watch_digest(0, key));
+        let mut doubts = SlotDoubts::default();
+        doubts.add_moved_watch(moved, Time(0));
+        [closed, moved].into_iter().for_each(|watch| _ = doubts.add_write(watch, Time(0)));
+        let contains =
+            |watch, seconds| doubts.contains(watch, Time(0) + Duration::from_secs(seconds));
+        assert!(contains(closed, 2) && !contains(closed, 4));
+        assert!(contains(moved, 59) && !contains(moved, 61));
     }
 
     #[test]

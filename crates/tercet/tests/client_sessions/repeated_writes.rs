@@ -172,14 +172,13 @@ fn transaction_whose_multi_has_its_own_segment_executes_after_a_takeover() {
     });
 }
 
+/// redis-py would repeat the writes before it on each new connection.
 #[test]
-fn commands_behind_a_denied_multi_do_not_execute() {
+fn denied_multi_keeps_its_connection_as_in_redis() {
     let cluster = start_single_node();
-    let [mut client, mut observer] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    let mut client = Client::connect_to_first(&cluster);
     client.assert_replies("ACL SETUSER app on nopass ~* +@all -multi\nAUTH app x", "+OK | +OK");
-    client.assert_replies("MULTI\nINCR a\nEXEC", "-NOPERM...");
-    client.assert_closed();
-    observer.assert_replies("EXISTS a", "0");
+    client.assert_replies("INCR a\nMULTI\nPING", "1 | -NOPERM... | +PONG");
 }
 
 #[test]

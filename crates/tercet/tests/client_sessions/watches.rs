@@ -127,6 +127,18 @@ fn transaction_fails_if_its_watch_was_on_a_closed_connection() {
     new_connection.assert_replies("MULTI\nINCR k\nEXEC", "+OK | +QUEUED | [1]");
 }
 
+/// ioredis sends UNWATCH to any node.
+#[test]
+fn watch_of_a_client_that_has_quit_fails_no_transaction() {
+    let cluster = start_single_node();
+    let [mut old_client, mut client] =
+        [(); 2].map(|()| Client::connect_to_first(&cluster).set_library("ioredis", "6.2.0"));
+    old_client.assert_replies("WATCH k\nQUIT", "+OK | +OK");
+    old_client.close();
+    client.wait_for_reply("INFO clients", "connected_clients:1\\r");
+    client.assert_replies("MULTI\nINCR k\nEXEC", "+OK | +QUEUED | [1]");
+}
+
 /// The earlier WATCH may belong to a transaction whose UNWATCH went to another node.
 #[test]
 fn further_watch_of_a_moved_slot_is_redirected() {
