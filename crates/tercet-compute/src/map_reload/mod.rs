@@ -47,19 +47,13 @@ pub(crate) async fn announce_takeovers(node: &'static Node) {
     };
     while topologies.changed().await.is_ok() {
         let mut current = topologies.borrow_and_update().clone();
-        let first_moves = find_takeovers(&previous, &current);
-        if !first_moves.is_empty() {
-            // A silent owner sends no invalidations, and its clients may share a cache between nodes.
-            node.slots.tracking.invalidate_all_caches();
+        if !find_takeovers(&previous, &current).is_empty() {
             node.continuity.takeover_time.store(Some(read_time()));
             _ = timeout(CLAIM_TIMEOUT, topologies.wait_for(|new| new.is_fully_claimed())).await;
             sleep(PROPAGATION_DELAY).await;
             current = topologies.borrow_and_update().clone();
             let (sequence_number, moves) =
                 (make_sequence_number(&current, 0), find_takeovers(&previous, &current));
-            if moves != first_moves {
-                node.slots.tracking.invalidate_all_caches();
-            }
             if let Some(push) = encode_push(sequence_number, &moves, &previous, &current) {
                 report_takeovers(node, &previous, &push);
             }

@@ -180,17 +180,6 @@ fn unnamed_client_is_sent_to_another_zone_by_a_node_without_leases_and_controlle
     tercet_testkit::expect_known_failure(error.map_or(Ok(()), |error| Err(error.into())));
 }
 
-/// The node of the key `a` has no other reason to send an invalidation.
-#[test]
-fn other_node_invalidates_a_shared_cache_while_an_owner_is_paused() {
-    let cluster = Cluster::start();
-    let mut reader = Client::connect_to_owner(&cluster, "a");
-    reader.call("HELLO 3");
-    reader.assert_replies("CLIENT TRACKING ON", "+OK");
-    cluster.pause(cluster.find_owner(KEY));
-    reader.assert_received(">['invalidate', null]");
-}
-
 #[test]
 fn cache_is_invalidated_while_its_owner_is_paused() {
     let cluster = Cluster::start();
