@@ -137,6 +137,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 ## Speed
 
 - [Shedding load only after clients have given up](load-shedding.md)
+- [What the bug fixes cost](bug-fix-costs.md)
 - [The baseline](baseline.md)
 - [The first release's measurements](performance-first-release.md)
 - [One reactor per event loop, and when a batch is sent](performance-reactor.md)
