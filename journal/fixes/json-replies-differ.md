@@ -5,4 +5,4 @@
 - **Cause:** both commands shared the rules of `JSON.OBJLEN`, the parser had the 53-bit limit of RFC 9535, and the depth counted empty collections.
 - **Fix:** both are errors, an index of 64 bits is clamped, and the depth is the length of the longest path.
 - **Tests:** the JSON transcript, and `selects_with_either_syntax`.
-- **Cost:** none.
+- **Cost:** eight cases of the JSONPath compliance suite expect an error above 53 bits, and are now excluded.
