@@ -42,7 +42,9 @@ pub(crate) use self::precise_timer::PreciseTimer;
 use self::send_timer::{MessageKind, SendTimer};
 use self::shared_lease::RequestKind;
 pub use self::slot_log::{CommitError, Fenced, SlotLog};
-pub use self::storage_time::{read_storage_time_ms, read_timestamp_ms, track_controller_clocks};
+pub use self::storage_time::{
+    fetch_controller_time_ms, read_storage_time_ms, read_timestamp_ms, track_controller_clocks,
+};
 use crate::config::{self, ComputeConfig};
 use crate::event_loops::{EventLoops, run_polling_task};
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tercet_cluster::Topology;
 use tercet_controller_client::{ControllerClient, read_controller_clocks};
-use tercet_log::lease_holder::StorageClocks;
+use tercet_log::lease_holder::{ControllerClocks, StorageClocks};
 use tercet_log::{NodeId, REPLICA_COUNT};
 use tercet_net::Network;
 
@@ -26,6 +26,21 @@ pub fn read_storage_time_ms(
     let find_offset = |replicas| STORAGE_CLOCKS.lock().find_median_offset(replicas);
     let offset = replica_sets.into_iter().find_map(find_offset);
     offset.map_or(0, |offset| read_clocks().resolve_wall_clock_ms(offset.min_ms))
+}
+
+/// The time for expiry by the controllers' median, for a node that has had no grant.
+pub async fn fetch_controller_time_ms(network: &Network, topology: &Topology) -> Option<u64> {
+    let (mut clocks, mut reads) =
+        (ControllerClocks::default(), read_controller_clocks(network, topology));
+    while let Some(result) = reads.join_next().await {
+        if let Ok(Some((zone, offset))) = result {
+            clocks.record_clock(zone, offset, read_time());
+        }
+        if clocks.find_median_offset().is_some_and(|offset| !offset.is_disputed()) {
+            break;
+        }
+    }
+    Some(read_clocks().resolve_wall_clock_ms(clocks.find_median_offset()?.min_ms))
 }
 
 /// The time that a record would carry, or 0 if it is disputed or no slot's replicas have answered.

@@ -312,6 +312,21 @@ fn scan_is_complete_if_the_former_owner_has_restarted() {
 }
 
 #[test]
+fn former_owner_lists_no_expired_key() {
+    let cluster = Cluster::start();
+    let address = &cluster.node(cluster.find_owner("a")).address;
+    cluster.run_command(&["drain", address]);
+    wait_for_slot_count(&cluster, address, 0);
+    let mut owner = cluster.connect().connect_to_owner("a").unwrap();
+    assert!(owner.call(["SET", "{a}live", "value", "EX", "600"]).is_ok());
+    assert!(owner.call(["SET", "{a}expired", "value", "PX", "1000"]).is_ok());
+    // The pause keeps the owner from deleting the key in storage.
+    assert!(owner.call(["CLIENT", "PAUSE", "60000", "WRITE"]).is_ok());
+    std::thread::sleep(Duration::from_millis(1200));
+    assert_eq!(NodeScan::open(address).read_rest(), Keys::from(["{a}live".to_owned()]));
+}
+
+#[test]
 fn scans_are_complete_throughout_a_scale_out() {
     let (mut cluster, expected) = start_with_keys();
     let addresses = cluster.get_addresses(Role::Compute);

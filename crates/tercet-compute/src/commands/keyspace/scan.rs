@@ -18,6 +18,7 @@ use crate::clients::Origin;
 use crate::commands::ServerContext;
 use crate::execution::Execution;
 use crate::node::Node;
+use crate::replication::fetch_controller_time_ms;
 use crate::residency::Retention;
 use crate::scan_durations::find_earliest_start;
 use crate::slot_history::read_unix_minute;
@@ -179,7 +180,12 @@ impl<'a> ScanCall<'a> {
             residency.read_segments(targets.clone(), self.cursor.key_hash..=u64::MAX).await?;
         self.read_count += 1;
         let max_clock_ms = node.metadata.get_current().settings.max_clock_ms;
-        let now_ms = residency.read_expiry_time_ms(slots[0]).min(max_clock_ms);
+        let now_ms = match residency.read_expiry_time_ms(slots[0]) {
+            0 => (fetch_controller_time_ms(&node.network, &node.controller.get_topology()).await)
+                .ok_or_else(|| io::Error::other("the time for expiry is unknown"))?,
+            now_ms => now_ms,
+        };
+        let now_ms = now_ms.min(max_clock_ms);
         for (target, segment) in targets.into_iter().zip(segments) {
             let old_remaining_count = self.remaining_count;
             let mut large_keys = Vec::new();
