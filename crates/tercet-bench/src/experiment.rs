@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::Context;
 use bytesize::ByteSize;
 use clap::{Parser, ValueEnum};
-use tercet_testkit::Cluster;
+use tercet_testkit::{Cluster, ClusterBuilder};
 
 use crate::affinity::ThreadPinning;
 use crate::background::BackgroundLoad;
@@ -23,7 +23,7 @@ use crate::testbed::{
     TercetConfig, Testbed, run_in_network_namespace, run_observed_schedule, start_packet_loss,
 };
 use crate::workload::WorkloadConfig;
-use crate::{cold, disk_usage, random_pauses, rebuild, surge};
+use crate::{cold, disk_usage, random_pauses, rebuild, surge, warmth};
 
 pub(crate) const FAULT_RUN_TIMEOUT: Duration = Duration::from_millis(250);
 const LOOP_DISK_BYTES: u64 = 32 << 30;
@@ -148,6 +148,12 @@ pub struct Experiment {
     #[arg(long, requires = "faults", conflicts_with_all = ["measure_fetches", "log_tail", "phases"])]
     pub measure_rebuild: bool,
 
+    /// Also report the time from the last fault or restart until Tercet's slots have settled, and
+    /// their successors hold the hot keys again
+    #[arg(long, requires = "faults", requires = "wait_for_successors")]
+    #[arg(conflicts_with_all = ["measure_rebuild", "measure_fetches", "log_tail", "resizes"])]
+    pub measure_warmth: bool,
+
     /// Restart Tercet's compute nodes before each round, so that no value is resident. A low
     /// TERCET_MAX_LOAD_RATE keeps it so
     #[arg(long)]
@@ -215,9 +221,10 @@ impl Experiment {
 
     /// Starts a cluster, preloads it, and returns the report of each round.
     pub fn run(&self, system: System) -> anyhow::Result<Vec<Report>> {
-        if self.limits.scale_down.get() > 1 {
-            return self.scale_down().run(system);
-        }
+        self.scale_down(system)?.run_scaled(system)
+    }
+
+    fn run_scaled(&self, system: System) -> anyhow::Result<Vec<Report>> {
         if system != System::Tercet {
             let mut testbed = self.start_testbed(system)?;
             self.preload(system, &*testbed)?;
@@ -250,7 +257,7 @@ impl Experiment {
             self.workload.start_sessions(&testbed.get_endpoint(), &self.load)?;
             let successor_wait =
                 self.wait_for_successors.then(|| testbed.wait_for_successors()).transpose()?;
-            if self.limits.memory_percent.is_some() {
+            if testbed.cluster.has_variable("TERCET_MAX_MEMORY") {
                 // Without requests, the successors' keys have displaced keys that are in use.
                 self.workload.start_sessions(&testbed.get_endpoint(), &self.load)?;
             }
@@ -259,6 +266,7 @@ impl Experiment {
                 (Some(tail), _) => tail.measure_round(self, testbed),
                 (_, Some(duration)) => random_pauses::measure_round(self, testbed, duration),
                 _ if self.measure_rebuild => rebuild::measure_round(self, testbed),
+                _ if self.measure_warmth => warmth::measure_round(self, testbed),
                 _ if self.measure_disk => disk_usage::measure_round(self, testbed),
                 _ if self.measure_fetches => cold::measure_round(self, testbed),
                 _ if !self.resizes.is_empty() => self.measure_resizes(testbed),
@@ -325,8 +333,12 @@ impl Experiment {
         })?))
     }
 
+    pub(crate) fn create_cluster_builder(&self) -> ClusterBuilder {
+        self.binary.iter().fold(Cluster::builder(), ClusterBuilder::binary)
+    }
+
     fn start_tercet(&self) -> anyhow::Result<TercetCluster> {
-        let mut builder = Cluster::builder()
+        let mut builder = (self.create_cluster_builder())
             .compute_nodes(self.compute_nodes)
             .storage_nodes(self.storage_nodes)
             .added_nodes(self.count_added_nodes())
@@ -346,9 +358,6 @@ impl Experiment {
                 .split_once('=')
                 .with_context(|| format!("--env {variable:?} is not NAME=VALUE"))?;
             builder = builder.env(name, value);
-        }
-        if let Some(binary) = &self.binary {
-            builder = builder.binary(binary);
         }
         let config = TercetConfig {
             builder: builder.separate_hosts(),

@@ -30,4 +30,5 @@ mod takeover;
 mod takeover_steps;
 pub mod testbed;
 pub mod traffic;
+mod warmth;
 pub mod workload;

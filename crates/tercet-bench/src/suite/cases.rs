@@ -43,6 +43,26 @@ pub(super) const POPULATION_CASES: &[Case] = &[
     ("quarter-doubling", ALONE, "--resize 12/3@5s --disk-iops 3000 --memory-percent 25 --duration 4m"),
 ];
 
+/// The nodes compute-0 and compute-1 are each other's successors, as are compute-3 and compute-4.
+#[rustfmt::skip]
+pub(super) const WARMING_CASES: &[Case] = &[
+    // No slot is affected, so the collateral is the time that misses on scaled disks make late.
+    ("baseline", ALONE, "--fault pause:controller-0@5s+1ms"),
+    ("cold-node", ALONE, "--fault kill:compute-0,compute-1@5s"),
+    ("cold-zone", ALONE, "--fault kill:zone-a@5s --fault kill:compute-1,compute-4@5s+0s --duration 2m"),
+    ("cold-cluster", ALONE, "--fault kill:compute,storage@5s+0s --duration 3m"),
+    ("node-takeover", ALONE, "--fault kill:compute-0@5s"),
+    ("node-restart", ALONE, "--fault kill:compute-0@5s+0s --duration 2m"),
+    ("node-return", ALONE, "--fault pause:compute-0@5s+15s"),
+    ("zone-takeover", ALONE, "--fault kill:zone-a@5s --duration 2m"),
+    ("zone-restart", ALONE, "--fault kill:zone-a@5s+0s --duration 3m"),
+    ("zone-return", ALONE, "--fault pause:zone-a@5s+40s --duration 2m"),
+    // All data is resident in 128 GiB.
+    ("online-30-128GiB", ALONE, "--fault pause:leader-zone@5s --online-percent 30 --node-memory 128GiB"),
+    ("online-30-48GiB", ALONE, "--fault pause:leader-zone@5s --online-percent 30 --node-memory 48GiB"),
+    ("online-30-16GiB", ALONE, "--fault pause:compute-0@5s --online-percent 30"),
+];
+
 #[rustfmt::skip]
 pub(super) const LAUNCH_CASES: &[Case] = &[
     ("game", ALONE, "--players 20000000"),

@@ -11,7 +11,7 @@ use clap::ValueEnum;
 
 use self::cases::{
     COLD_CASES, Case, LATENCY_CASES, LAUNCH_CASES, MEMORY_CASES, OVERLOAD_CASES, POPULATION_CASES,
-    REBUILD_CASES, RECOVERY_CASES, TAKEOVER_CASES, THROUGHPUT_CASES,
+    REBUILD_CASES, RECOVERY_CASES, TAKEOVER_CASES, THROUGHPUT_CASES, WARMING_CASES,
 };
 use self::leaderboard::LEADERBOARD_CASES;
 use crate::experiment::{Experiment, System};
@@ -25,6 +25,8 @@ enum Suite {
     Recovery,
     /// The same with large players, of whom a tenth are online, and with limited disks
     Population,
+    /// Takeovers without warm successors, and the time until they are warm, at the ratios of 2 TB
+    Warming,
     /// Tenfold growth of the load and the nodes, and their return to the initial size
     Launch,
     /// The rate at which a storage node's replicas are copied or confirmed, and the latency meanwhile
@@ -106,6 +108,18 @@ impl SuiteConfig {
                      --storage-nodes 3 --compute-threads 1 --leaderboard-members 100000 \
                      --threads 2 --no-busy-poll --duration 65s --wait-for-successors",
                     POPULATION_CASES,
+                    &mut add_result,
+                ),
+                Suite::Warming => self.run_cases(
+                    // One replica set of a cluster with 60 compute and 30 storage nodes. Each group
+                    // keeps one slot of the full size.
+                    "--population --players 3000000 --slots 1638 --rate 150000 --scale-down 136 \
+                     --storage-nodes 3 --disk-iops 3000 --node-memory 16GiB \
+                     --scaled-env TERCET_MEMTABLE_SIZE=64MiB --scaled-env TERCET_SCRUB_RATE=20MB \
+                     --scaled-env TERCET_MAX_RETAINED_WAL=4GiB --leaderboard-members 4000 \
+                     --compute-threads 1 --threads 1 --no-busy-poll --duration 65s \
+                     --wait-for-successors --measure-warmth",
+                    WARMING_CASES,
                     &mut add_result,
                 ),
                 Suite::Launch => self.run_cases(
@@ -225,7 +239,7 @@ impl SuiteConfig {
         let path = self.output_directory.join(format!("{:?}.svg", self.suite).to_lowercase());
         write_json(&path.with_extension("json"), &reports)?;
         match self.suite {
-            Suite::Recovery | Suite::Population => draw_bars(
+            Suite::Recovery | Suite::Population | Suite::Warming => draw_bars(
                 reports,
                 "recovery time, seconds",
                 |report| report.measurements.get("recovery s").copied().unwrap_or(0.0),

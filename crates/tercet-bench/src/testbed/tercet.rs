@@ -91,7 +91,7 @@ impl TercetCluster {
             if needs_loop_disks {
                 testbed.install_loop_disks(config)?;
             }
-            testbed.start_nodes(&all_nodes);
+            testbed.start_nodes(&all_nodes)?;
         }
         testbed.register_processes();
         testbed.wait_until_stable(DEFAULT_TIMEOUT)?;
@@ -227,7 +227,7 @@ impl TercetCluster {
         })?;
         let deadline = Instant::now() + timeout;
         for (index, node) in self.get_nodes().iter().enumerate() {
-            while !request_http(node, "/ready")
+            while !request_http(node, "/ready", DEFAULT_TIMEOUT)
                 .is_ok_and(|response| response.split(' ').nth(1) == Some("200"))
             {
                 self.check_for_crashes()?;
@@ -298,7 +298,7 @@ impl TercetCluster {
         Ok(())
     }
 
-    /// Limits the running storage processes, and those that a resize adds.
+    /// Limits the running storage processes, and those that start later.
     pub(crate) fn set_read_limit(&mut self, read_limit: Option<ReadLimit>) -> anyhow::Result<()> {
         self.read_limit = read_limit;
         let Some(limit) = read_limit else {
@@ -375,13 +375,16 @@ impl TercetCluster {
         Ok(())
     }
 
-    fn start_nodes(&mut self, indexes: &[NodeIndex]) {
+    fn start_nodes(&mut self, indexes: &[NodeIndex]) -> anyhow::Result<()> {
         for index in indexes {
             if self.stopped_nodes.remove(index) {
+                self.limited_processes.remove(index);
                 self.cluster.restart(*index);
+                self.set_read_limit(self.read_limit)?;
             }
         }
         self.register_processes();
+        Ok(())
     }
 
     /// Copies each data directory while its process is stopped, like a snapshot of a volume.
@@ -450,17 +453,28 @@ pub fn sum_metric(nodes: &[Node], role: Role, prefix: &str) -> anyhow::Result<f6
 
 /// Returns the sum of the node's samples that start with `prefix`, if it has any.
 pub(crate) fn read_metric(node: &Node, prefix: &str) -> anyhow::Result<Option<f64>> {
-    let response = request_http(node, "/metrics")?;
-    let samples = response.lines().filter(|line| line.starts_with(prefix));
-    let values = samples.filter_map(|line| line.rsplit_once(' ')?.1.parse::<f64>().ok());
-    Ok(values.reduce(|sum, value| sum + value))
+    read_metrics(node, &[prefix], DEFAULT_TIMEOUT).map(|[value]| value)
+}
+
+/// Like [`read_metric`] for each of `prefixes`, with one request.
+pub(crate) fn read_metrics<const COUNT: usize>(
+    node: &Node,
+    prefixes: &[impl AsRef<str>; COUNT],
+    timeout: Duration,
+) -> anyhow::Result<[Option<f64>; COUNT]> {
+    let response = request_http(node, "/metrics", timeout)?;
+    Ok(prefixes.each_ref().map(|prefix| {
+        let samples = response.lines().filter(|line| line.starts_with(prefix.as_ref()));
+        let values = samples.filter_map(|line| line.rsplit_once(' ')?.1.parse::<f64>().ok());
+        values.reduce(|sum, value| sum + value)
+    }))
 }
 
 /// Returns the whole response of the node's monitoring endpoint.
-fn request_http(node: &Node, path: &str) -> anyhow::Result<String> {
+fn request_http(node: &Node, path: &str, timeout: Duration) -> anyhow::Result<String> {
     let address = node.get_flag("--metrics-listen").context("the node has no --metrics-listen")?;
     let mut stream = std::net::TcpStream::connect(address)?;
-    stream.set_read_timeout(Some(DEFAULT_TIMEOUT))?;
+    stream.set_read_timeout(Some(timeout))?;
     stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
     Ok(std::io::read_to_string(stream)?)
 }
@@ -585,7 +599,7 @@ impl Testbed for TercetCluster {
         self.log_event("end", kind, targets)?;
         let nodes = &targets.nodes;
         match kind {
-            Kill | Terminate | Wipe | Rollback | Truncate | Corrupt => self.start_nodes(nodes),
+            Kill | Terminate | Wipe | Rollback | Truncate | Corrupt => self.start_nodes(nodes)?,
             Pause => self.signal_nodes(nodes, Signal::CONT),
             Partition | OneWay | Delay | LossyDelay | Reset => {
                 self.change_links(kind, targets, -1)?
@@ -595,7 +609,7 @@ impl Testbed for TercetCluster {
             FailDisk | PowerLoss => {
                 self.cluster.kill_nodes(&self.filter_running(nodes));
                 self.apply_to_disks(nodes, LoopDisk::remount)?;
-                self.start_nodes(nodes);
+                self.start_nodes(nodes)?;
             }
             Snapshot => {}
         }

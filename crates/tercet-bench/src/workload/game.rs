@@ -105,7 +105,7 @@ impl Game {
         let percentile = rng.random_range(0..100);
         // Selects evenly among the two or three commands of a row.
         let variant: usize = rng.random_range(0..6);
-        let mut routing = Routing::new(get_player_slot(player), percentile >= 80);
+        let mut routing = Routing::new(self.data.keys.get_player_slot(player), percentile >= 80);
         let action = match (percentile, variant) {
             (..45, _) => self.start_session_read(player),
             (45..68, 0..2) => PlayerAction::GetItem(item),
@@ -183,7 +183,8 @@ impl Game {
         };
         let member = member % self.data.get_member_count(leaderboard);
         let is_write = matches!(action, LeaderboardAction::Increment(_));
-        let routing = Routing::new(hash_slot(&format_leaderboard_key(leaderboard)), is_write);
+        let routing =
+            Routing::new(hash_slot(&self.data.keys.format_leaderboard_key(leaderboard)), is_write);
         (Operation::Leaderboard { leaderboard, member, action }, routing)
     }
 
@@ -199,23 +200,25 @@ impl Game {
             encode_request(output, arguments);
             command_count += 1;
         };
-        let inventory_key = &format_inventory_key(player);
+        let inventory_key = &self.data.keys.format_inventory_key(player);
         match *action {
-            PlayerAction::GetSession { .. } => send(&[b"GET", &format_session_key(player)]),
+            PlayerAction::GetSession { .. } => {
+                send(&[b"GET", &self.data.keys.format_session_key(player)])
+            }
             PlayerAction::GetItem(item) => send(&[b"HGET", inventory_key, &format_item(item)]),
             PlayerAction::GetItems(items) => {
                 let [first, second, third, fourth] = &items.map(format_item);
                 send(&[b"HMGET", inventory_key, first, second, third, fourth]);
             }
             PlayerAction::GetInventory => send(&[b"HGETALL", inventory_key]),
-            PlayerAction::GetBalance => send(&[b"GET", &format_balance_key(player)]),
+            PlayerAction::GetBalance => send(&[b"GET", &self.data.keys.format_balance_key(player)]),
             PlayerAction::SetSession { sequence, .. } => {
                 let version = SessionVersion { generator_id: self.generator_id, sequence };
                 self.data.encode_session_write(player, version, output);
                 return 1;
             }
             PlayerAction::RenewSession => {
-                send(&[b"EXPIRE", &format_session_key(player), SESSION_TTL_SECONDS])
+                send(&[b"EXPIRE", &self.data.keys.format_session_key(player), SESSION_TTL_SECONDS])
             }
             PlayerAction::SetItem { item, increment } => {
                 let count = format_integer(self.data.get_initial_number(player, item) + increment);
@@ -225,8 +228,8 @@ impl Game {
                 send(&[b"HINCRBY", inventory_key, &format_item(item), &format_integer(increment)]);
             }
             PlayerAction::Purchase { method, price, receipt_id } => {
-                let balance_key = &format_balance_key(player);
-                let receipt_key = &format_receipt_key(player, receipt_id);
+                let balance_key = &self.data.keys.format_balance_key(player);
+                let receipt_key = &self.data.keys.format_receipt_key(player, receipt_id);
                 let price_text = &format_integer(price);
                 if round == Round::First {
                     send(&[b"WATCH", balance_key]);
@@ -373,7 +376,8 @@ impl Workload for Game {
                 self.encode_player_action(player, action, round, output)
             }
             Operation::Leaderboard { leaderboard, member, action } => {
-                let (key, member) = (&format_leaderboard_key(leaderboard), &format_member(member));
+                let (key, member) =
+                    (&self.data.keys.format_leaderboard_key(leaderboard), &format_member(member));
                 let arguments: &[&[u8]] = match action {
                     LeaderboardAction::GetRank => &[b"ZREVRANK", key, member],
                     LeaderboardAction::GetScore => &[b"ZSCORE", key, member],

@@ -6,6 +6,7 @@
 use tercet_resp::{encode_request, hash_slot};
 
 use super::WorkloadConfig;
+use super::keys::KeyNames;
 use super::preload::{DataSet, MEMBERS_PER_COMMAND};
 use super::text::{Text, ValuePool, format_integer, format_name, hash_pair};
 
@@ -32,28 +33,6 @@ pub(super) struct SessionVersion {
     pub sequence: u32,
 }
 
-pub(super) fn format_session_key(player: u32) -> Text {
-    format_name("{p", player, 0, "}:session")
-}
-
-pub(super) fn format_inventory_key(player: u32) -> Text {
-    format_name("{p", player, 0, "}:inventory")
-}
-
-pub(super) fn format_balance_key(player: u32) -> Text {
-    format_name("{p", player, 0, "}:balance")
-}
-
-pub(super) fn format_receipt_key(player: u32, receipt_id: u64) -> Text {
-    let mut key = format_name("{p", player, 0, "}:receipt:");
-    key.extend_from_slice(&format_integer(receipt_id));
-    key
-}
-
-pub(super) fn format_leaderboard_key(leaderboard: u32) -> Text {
-    format_name("leaderboard:", leaderboard, 0, "")
-}
-
 pub(super) fn format_item(item: u32) -> Text {
     format_name(ITEM_PREFIX, item, 3, "")
 }
@@ -62,12 +41,9 @@ pub(super) fn format_member(member: u32) -> Text {
     format_name(MEMBER_PREFIX, member, 9, "")
 }
 
-pub(super) fn get_player_slot(player: u32) -> u16 {
-    hash_slot(&format_name("p", player, 0, ""))
-}
-
 /// Leaderboards are numbered with the large ones first.
 pub(super) struct GameData {
+    pub keys: KeyNames,
     seed: u64,
     player_count: u32,
     pub large_leaderboard_count: u32,
@@ -86,6 +62,7 @@ enum PreloadCommand {
 impl GameData {
     pub fn new(config: &WorkloadConfig) -> Self {
         Self {
+            keys: KeyNames::new(config),
             seed: config.seed,
             player_count: config.players.get(),
             large_leaderboard_count: config.leaderboards.get(),
@@ -106,8 +83,9 @@ impl GameData {
     /// Returns the size of the players' keys, fields and values, and of the members and scores.
     pub fn count_live_bytes(&self) -> u64 {
         let player = self.player_count / 2;
-        let keys = [format_session_key, format_inventory_key, format_balance_key];
-        let key_bytes: usize = keys.iter().map(|format_key| format_key(player).len()).sum();
+        let names = ["session", "inventory", "balance"];
+        let keys = names.map(|name| self.keys.format_player_key(player, name));
+        let key_bytes: usize = keys.iter().map(Text::len).sum();
         let count_item_bytes = |item| {
             format_item(item).len() + format_integer(self.get_initial_number(player, item)).len()
         };
@@ -141,7 +119,7 @@ impl GameData {
         value[SESSION_HEADER_BYTES..].copy_from_slice(body);
         encode_request::<&[u8]>(
             output,
-            &[b"SET", &format_session_key(player), value, b"EX", SESSION_TTL_SECONDS],
+            &[b"SET", &self.keys.format_session_key(player), value, b"EX", SESSION_TTL_SECONDS],
         );
     }
 
@@ -210,8 +188,12 @@ impl DataSet for GameData {
     fn get_slot(&self, command_index: u64) -> u16 {
         use PreloadCommand::*;
         match self.get_preload_command(command_index) {
-            Session(player) | Inventory(player) | Balance(player) => get_player_slot(player),
-            Members { leaderboard, .. } => hash_slot(&format_leaderboard_key(leaderboard)),
+            Session(player) | Inventory(player) | Balance(player) => {
+                self.keys.get_player_slot(player)
+            }
+            Members { leaderboard, .. } => {
+                hash_slot(&self.keys.format_leaderboard_key(leaderboard))
+            }
         }
     }
 
@@ -223,14 +205,14 @@ impl DataSet for GameData {
             PreloadCommand::Balance(player) => {
                 vec![
                     Text::from_slice(b"SET"),
-                    format_balance_key(player),
+                    self.keys.format_balance_key(player),
                     format_integer(INITIAL_BALANCE),
                 ]
             }
             PreloadCommand::Inventory(player) => {
                 let head = [
                     Text::from_slice(b"HSET"),
-                    format_inventory_key(player),
+                    self.keys.format_inventory_key(player),
                     GEMS_FIELD.into(),
                     format_integer(0),
                 ];
@@ -240,7 +222,8 @@ impl DataSet for GameData {
                 head.into_iter().chain((0..ITEM_COUNT).flat_map(format_pair)).collect()
             }
             PreloadCommand::Members { leaderboard, first_member } => {
-                let head = [Text::from_slice(b"ZADD"), format_leaderboard_key(leaderboard)];
+                let head =
+                    [Text::from_slice(b"ZADD"), self.keys.format_leaderboard_key(leaderboard)];
                 let members = first_member
                     ..self.get_member_count(leaderboard).min(first_member + MEMBERS_PER_COMMAND);
                 let format_pair = |member| {

@@ -10,7 +10,8 @@ use rand::rngs::SmallRng;
 use tercet_resp::hash_slot;
 
 use super::game::{self, Game, LeaderboardAction};
-use super::game_data::{RESIDUE_MODULUS, format_leaderboard_key};
+use super::game_data::RESIDUE_MODULUS;
+use super::keys::KeyNames;
 use super::{IndexDistribution, Replies, Round, Routing, Workload, WorkloadConfig, require};
 use crate::generator::Endpoint;
 
@@ -49,7 +50,7 @@ impl HotLeaderboard {
         let member_count = NonZeroU32::try_from(config.leaderboard_members)?;
         Ok(Self {
             game: Game::new(config, endpoint)?,
-            slot: hash_slot(&format_leaderboard_key(0)),
+            slot: hash_slot(&KeyNames::new(config).format_leaderboard_key(0)),
             members: IndexDistribution::new(
                 member_count,
                 config.zipf.unwrap_or(0.99),

@@ -3,6 +3,7 @@
 mod game;
 mod game_data;
 mod hot_leaderboard;
+mod keys;
 mod population;
 mod preload;
 mod sessions;
@@ -170,6 +171,10 @@ pub struct WorkloadConfig {
     /// game: number of players
     #[arg(long, default_value = "2000000")]
     pub players: NonZeroU32,
+
+    /// game: confine the players and small leaderboards to this many evenly spaced slots, by hash tags
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=16384))]
+    pub slots: Option<u16>,
 
     /// game: number of large leaderboards
     #[arg(long, default_value = "3")]

@@ -14,10 +14,11 @@ use rand::rngs::SmallRng;
 use tercet_resp::{SLOT_COUNT, encode_request};
 
 use super::game::{self, Game};
-use super::game_data::{GameData, format_member, get_player_slot};
+use super::game_data::{GameData, format_member};
+use super::keys::KeyNames;
 use super::preload::{DataSet, write_data_set};
 use super::sessions::Sessions;
-use super::text::{Text, ValuePool, format_integer, format_name, hash_pair};
+use super::text::{Text, ValuePool, format_integer, hash_pair};
 use super::{Replies, Round, Routing, Workload, WorkloadConfig, require};
 use crate::generator::{Endpoint, LoadConfig, Run};
 use crate::part::Part;
@@ -83,12 +84,8 @@ pub(super) enum KeyKind {
 const KEY_KINDS: [KeyKind; 4] =
     [KeyKind::Profile, KeyKind::Friends, KeyKind::History, KeyKind::Save];
 
-fn format_key(player: u32, kind: KeyKind) -> Text {
-    let suffixes = ["}:profile", "}:friends", "}:history", "}:save"];
-    format_name("{p", player, 0, suffixes[kind as usize])
-}
-
 struct PopulationData {
+    keys: KeyNames,
     seed: u64,
     player_count: u32,
     profile_bytes: usize,
@@ -102,6 +99,7 @@ impl PopulationData {
         let PopulationConfig { profile_size, history_size, save_size, .. } = config.population;
         let sizes = [profile_size, history_size, save_size].map(|size| size.as_u64() as usize);
         Self {
+            keys: KeyNames::new(config),
             seed: config.seed,
             player_count: config.players.get(),
             profile_bytes: sizes[0],
@@ -109,6 +107,11 @@ impl PopulationData {
             save_bytes: sizes[2],
             pool: ValuePool::new_compressible(config.seed, sizes.into_iter().fold(0, usize::max)),
         }
+    }
+
+    fn format_key(&self, player: u32, kind: KeyKind) -> Text {
+        let names = ["profile", "friends", "history", "save"];
+        self.keys.format_player_key(player, names[kind as usize])
     }
 
     fn get_profile(&self, player: u32) -> &[u8] {
@@ -129,7 +132,7 @@ impl PopulationData {
     }
 
     fn encode_write(&self, player: u32, kind: KeyKind, output: &mut Vec<u8>) {
-        let key = &format_key(player, kind);
+        let key = &self.format_key(player, kind);
         let friends;
         let arguments: Vec<&[u8]> = match kind {
             KeyKind::Profile => vec![b"SET", key, self.get_profile(player)],
@@ -150,7 +153,7 @@ impl PopulationData {
 
     /// `position` selects the part of the key that is read.
     fn encode_read(&self, player: u32, kind: KeyKind, position: u32, output: &mut Vec<u8>) {
-        let key = &format_key(player, kind);
+        let key = &self.format_key(player, kind);
         let mut encode_range = |command: &[u8], range: Range<usize>| {
             let [first, last] = &[range.start, range.end.saturating_sub(1)].map(format_integer);
             encode_request::<&[u8]>(output, &[command, key, first, last]);
@@ -206,7 +209,7 @@ impl DataSet for PopulationData {
     }
 
     fn get_slot(&self, command_index: u64) -> u16 {
-        get_player_slot((command_index / KEY_KINDS.len() as u64) as u32)
+        self.keys.get_player_slot((command_index / KEY_KINDS.len() as u64) as u32)
     }
 
     fn encode_command(&self, command_index: u64, output: &mut Vec<u8>) {
@@ -320,7 +323,8 @@ impl Workload for Population<'_> {
 
     fn generate(&self, rng: &mut SmallRng) -> Option<(Operation, Routing)> {
         let active = self.get_active_sessions();
-        let route = |player, is_write| Routing::new(get_player_slot(player), is_write);
+        let route =
+            |player, is_write| Routing::new(self.data.keys.get_player_slot(player), is_write);
         let part = self.run.config.part;
         if let Some(session) = take_session(&self.logout_count, active.start, part) {
             let player = self.sessions.get_player(session);
@@ -332,7 +336,7 @@ impl Workload for Population<'_> {
         }
         let session = rng.random_range(active.start..active.end.max(active.start + 1));
         let player = self.sessions.get_player(session);
-        self.last_players[usize::from(get_player_slot(player))]
+        self.last_players[usize::from(self.data.keys.get_player_slot(player))]
             .store(u64::from(player) + 1, Relaxed);
         let kind = match rng.random_range(0..100) {
             ..60 => {
@@ -408,7 +412,7 @@ impl DataSet for Logins<'_> {
     }
 
     fn get_slot(&self, command_index: u64) -> u16 {
-        get_player_slot(self.get_player(command_index))
+        self.population.data.keys.get_player_slot(self.get_player(command_index))
     }
 
     fn encode_command(&self, command_index: u64, output: &mut Vec<u8>) {
