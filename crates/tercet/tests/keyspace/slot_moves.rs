@@ -1,5 +1,6 @@
 //! A client scans the nodes that had slots when it started.
 
+use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 use tercet_testkit::{
@@ -324,6 +325,42 @@ fn former_owner_lists_no_expired_key() {
     assert!(owner.call(["CLIENT", "PAUSE", "60000", "WRITE"]).is_ok());
     std::thread::sleep(Duration::from_millis(1200));
     assert_eq!(NodeScan::open(address).read_rest(), Keys::from(["{a}live".to_owned()]));
+}
+
+#[test]
+fn claimant_lists_no_expired_key_before_its_first_grant() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let [compute, storage] = [Role::Compute, Role::Storage].map(|role| cluster.find_nodes(role));
+    let mut client = cluster.connect();
+    assert!(client.call(["SET", "{a}live", "value", "EX", "600"]).is_ok());
+    assert!(client.call(["SET", "{a}expired", "value", "PX", "1000"]).is_ok());
+    // These writes take the commit of the last record to disk, so that a read needs no claim.
+    for _ in 0..20 {
+        std::thread::sleep(Duration::from_millis(10));
+        assert!(client.call(["SET", "b", "value"]).is_ok());
+    }
+    cluster.kill_nodes(&[&compute[..], &storage].concat());
+    // The lease connections stay in their handshakes, while reads reach the restarted storage nodes.
+    let addresses = cluster.get_addresses(Role::Storage);
+    let listeners = addresses.iter().map(|address| TcpListener::bind(address).unwrap());
+    let listeners = Vec::from_iter(listeners);
+    cluster.restart(compute[0]);
+    let mut connection = wait_for_value("the compute node answers", DEFAULT_TIMEOUT, || {
+        let mut connection = Connection::open(&cluster.node(compute[0]).address).ok()?;
+        connection.try_call(["PING"]).is_ok().then_some(connection)
+    });
+    std::thread::sleep(Duration::from_millis(1200));
+    let mut stalled_streams = Vec::new();
+    for listener in listeners {
+        listener.set_nonblocking(true).unwrap();
+        stalled_streams.extend(listener.incoming().map_while(Result::ok));
+    }
+    storage.iter().for_each(|&index| cluster.restart(index));
+    let actual = wait_for_value("SCAN lists a key", DEFAULT_TIMEOUT, || {
+        let reply = connection.call(["SCAN", "0", "MATCH", "{a}*"]);
+        Some(collect_keys(&reply.as_array()?[1])).filter(|keys| !keys.is_empty())
+    });
+    assert_eq!(actual, Keys::from(["{a}live".to_owned()]));
 }
 
 #[test]
