@@ -48,6 +48,7 @@ class Pod:
         self.path = f"/api/v1/namespaces/{NAMESPACE}/pods/{self.name}"
         self.directory = api.directory / f"{number:03}-{self.name}"
         self.directory.mkdir()
+        self.log_path = Path(f"{self.directory}.log")
         self.is_terminating = self.is_ready = False
         self.last_status: Object = {}
         self.process = self.start_process(f"pod{number}")
@@ -99,7 +100,7 @@ class Pod:
             write_kubeconfig(self.directory / "kubeconfig", token)
             environment["KUBECONFIG"] = str(self.directory / "kubeconfig")
         argv = map(translate_text, [*container.get("command", ["tercet"]), *container["args"]])
-        with open(f"{self.directory}.log", "wb") as log:
+        with self.log_path.open("wb") as log:
             process = subprocess.Popen(
                 ["unshare", "--net", "--mount", "sh", "-c", START_SCRIPT, "sh", *argv],
                 env={**environment, "PATH": os.environ["PATH"]},

@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -12,6 +13,7 @@ from pathlib import Path
 from control_plane import NAMESPACE, TIMEOUT_SECONDS, ControlPlane, Object, wait_until
 from kubelet import Kubelet, create_network
 from redis.cluster import ClusterNode, RedisCluster
+from report import print_failure, record_thread_error, start_step
 
 CHART = "deploy/helm"
 ZONES = ["a", "b", "c"]
@@ -25,7 +27,7 @@ MAX_WRITE_SECONDS = 10
 
 
 def run_program(*argv: str | Path) -> str:
-    return subprocess.run(argv, check=True, stdout=subprocess.PIPE, text=True).stdout
+    return subprocess.run(argv, check=True, capture_output=True, text=True).stdout
 
 
 def format_values(values: list[str]) -> list[str]:
@@ -126,27 +128,33 @@ class Workload(threading.Thread):
         assert self.is_alive(), "the workload has failed"
 
 
-def get_storage_states(credentials: Path) -> dict[str, str]:
+def get_status(credentials: Path) -> Object:
     controllers = ",".join(f"tercet-controller-{zone}-0.tercet-nodes:7100" for zone in ZONES)
     flags = ["--json", f"--controllers={controllers}", f"--credentials={credentials}"]
-    status = json.loads(run_program("tercet", "status", *flags))
+    status: Object = json.loads(run_program("tercet", "status", *flags))
+    return status
+
+
+def get_storage_states(credentials: Path) -> dict[str, str]:
+    status = get_status(credentials)
     assert status["condition"] == "healthy", status["problems"]
     return {node["address"].split(".")[0]: node["state"] for node in status["storage_nodes"]}
 
 
-def run_scenario(directory: Path) -> None:
+def start_kubernetes(directory: Path, credentials: Path) -> Kubelet:
     create_network()
     api = ControlPlane(directory)
     os.environ.update(KUBECONFIG=str(api.kubeconfig_path), HOME=str(directory))
     api.start_processes()
     create_infrastructure(api)
-    credentials = directory / "credentials"
     run_program("tercet", "create-credentials", credentials)
     secret = ["secret", "generic", "tercet-credentials", f"--from-file={credentials}"]
     run_program("kubectl", "create", *secret)
-    kubelet = Kubelet(api)
+    return Kubelet(api)
 
-    print_step("Installing, with two storage nodes in two zones")
+
+def run_scenario(kubelet: Kubelet, credentials: Path) -> None:
+    start_step("Installing, with two storage nodes in two zones")
     run_program(*build_upgrade_command(["zones.a.storageCount=2", "zones.b.storageCount=2"]))
     check_optional_parts()
     machines = [
@@ -161,7 +169,7 @@ def run_scenario(directory: Path) -> None:
     workload = Workload(kubelet, (credentials / "password").read_text().strip())
     workload.start()
 
-    print_step("Lowering both counts, and changing the image")
+    start_step("Lowering both counts, and changing the image")
     values = ["image=registry.example.com/tercet:next"]
     run_program(*build_upgrade_command(values))
     workload.check_progress()
@@ -171,7 +179,7 @@ def run_scenario(directory: Path) -> None:
     restarts = [stop for stop in kubelet.stops if stop[0] not in removed_pods]
     assert len(restarts) == 9 and not any(others for _, others in restarts), kubelet.stops
 
-    print_step("Applying a flag with which no storage node starts")
+    start_step("Applying a flag with which no storage node starts")
     kubelet.stops.clear()
     helm = subprocess.Popen(build_upgrade_command([*values, "storage.flags.unknown=1"]))
     wait_until("a storage pod has failed", lambda: has_failed_storage_pod(kubelet))
@@ -179,13 +187,13 @@ def run_scenario(directory: Path) -> None:
     helm.wait()
     workload.check_progress()
 
-    print_step("Removing that flag, and adding a drained storage node again")
+    start_step("Removing that flag, and adding a drained storage node again")
     run_program(*build_upgrade_command([*values, "zones.b.storageCount=2"]))
     workload.check_progress()
     assert kubelet.stops == [("tercet-storage-a-0", [])], kubelet.stops
     assert get_storage_states(credentials)["tercet-storage-b-1"] == "up"
 
-    print_step("Reverting a scale-out whose last pod is pending")
+    start_step("Reverting a scale-out whose last pod is pending")
     values.append("zones.b.storageCount=2")
     run_program(*build_upgrade_command([*values, "zones.c.storageCount=4"]), "--no-hooks")
     run_program("kubectl", "wait", "--for=create", "pod/tercet-storage-c-3")
@@ -203,15 +211,18 @@ def has_failed_storage_pod(kubelet: Kubelet) -> bool:
     return any(pod.role == "storage" and pod.process.returncode == 2 for pod in pods)
 
 
-def print_step(description: str) -> None:
-    print(f"{time.strftime('%X')} {description}", flush=True)
-
-
 def main() -> None:
+    threading.excepthook = record_thread_error
     directory = Path(tempfile.mkdtemp(prefix="tercet-chart-"))
-    print_step(f"Starting Kubernetes; after a failure, its logs stay in {directory}")
-    run_scenario(directory)
-    print_step("Passed")
+    credentials = directory / "credentials"
+    start_step(f"Starting Kubernetes; after a failure, its logs stay in {directory}")
+    kubelet = start_kubernetes(directory, credentials)
+    try:
+        run_scenario(kubelet, credentials)
+    except Exception as error:
+        print_failure(error, kubelet, lambda: get_status(credentials))
+        sys.exit(1)
+    start_step("Passed")
     shutil.rmtree(directory, ignore_errors=True)
 
 

@@ -7,6 +7,7 @@ mod pgo;
 mod tools;
 
 use std::path::Path;
+use std::process::ExitCode;
 
 use clap::Parser;
 use xshell::{Shell, cmd};
@@ -59,12 +60,18 @@ enum Task {
     Dist,
 }
 
-fn main() -> anyhow::Result<()> {
+/// Prints no backtrace, which would push a failed program's own message out of the end of a log.
+fn main() -> ExitCode {
+    let result = run_task(Task::parse()).inspect_err(|error| eprintln!("error: {error:#}"));
+    if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run_task(task: Task) -> anyhow::Result<()> {
     let shell = &Shell::new()?;
     shell.change_dir(
         Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask is in the workspace"),
     );
-    match Task::parse() {
+    match task {
         Task::Setup => {
             tools::install_test_tools(shell)?;
             println!("{}", shell.var("PATH")?);
