@@ -2,7 +2,8 @@
 //!
 //! A restarted node cannot tell its disk from a recent copy of it. So each of its slots is
 //! `Unverified` until it has caught up with an owner, and a claimant that counts an unverified
-//! promise needs all three. A slot is `Stale` if a witness or a checksum proves the loss.
+//! promise needs all three. A slot is `Stale` if a witness or a checksum proves the loss, or if the
+//! node has left it and was no learner just before it became a member again.
 
 use super::slot::SlotReplica;
 use super::{BootHistory, DiskWrite, ProtocolError, Replica};
@@ -119,13 +120,17 @@ impl Replica {
             }
         }
         self.review_obligations();
+        if self.has_unsaved_verdict {
+            self.boots.stale_slots = self.find_ranges(|state| state.trust == Trust::Stale);
+        }
         self.has_topology = true;
     }
 
     fn host_slot(&mut self, slot: Slot, hosting: &Hosting, now: Time) {
         let state = self.slots.get_mut(slot).expect("the slot was inserted");
         state.peers.clone_from(&hosting.peers);
-        if state.role.replace(hosting.role) == Some(hosting.role) {
+        let previous_role = state.role.replace(hosting.role);
+        if previous_role == Some(hosting.role) {
             return;
         }
         self.lease_groups.invalidate_renewals();
@@ -136,6 +141,12 @@ impl Replica {
             ReplicaRole::Member => {
                 if !self.has_topology && self.boots.is_stale(slot) {
                     state.trust = Trust::Stale;
+                } else if previous_role.is_none()
+                    && state.is_promise_revoked()
+                    && (self.has_topology || !self.accepts_data_loss)
+                {
+                    // Unless the node has missed its switch, the controllers have lost its departure.
+                    (state.trust, self.has_unsaved_verdict) = (Trust::Stale, true);
                 } else if !self.has_topology && !self.boots.is_first_boot() {
                     state.trust = Trust::Unverified;
                 }
@@ -187,6 +198,17 @@ impl Replica {
         state.limit_durable_lsn(0);
         state.mark_changed(&mut self.queue);
         self.queue.writes.push(DiskWrite::DropSlots(vec![slot]));
+    }
+
+    /// Reports that an operator accepts the loss of what this disk lacks. Call before the first topology.
+    pub fn accept_data_loss(&mut self) {
+        self.accepts_data_loss = true;
+    }
+
+    /// Whether [`Self::get_boot_history`] must be durable before the queued writes, whose promises
+    /// replace the evidence for its verdict.
+    pub fn take_unsaved_verdict(&mut self) -> bool {
+        std::mem::take(&mut self.has_unsaved_verdict)
     }
 
     /// Reports a mark outside the disk which proves that it has all that earlier boots acknowledged.

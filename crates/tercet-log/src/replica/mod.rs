@@ -128,6 +128,9 @@ pub struct Replica {
     unclaimed_ranges: Vec<SlotRange>,
     has_postponed_removal: bool,
     is_disk_current: bool,
+    accepts_data_loss: bool,
+    /// See [`Self::take_unsaved_verdict`].
+    has_unsaved_verdict: bool,
     has_matching_mark: bool,
     is_superseded: bool,
     space: SpaceState,
@@ -172,6 +175,8 @@ impl Replica {
             unclaimed_ranges: Vec::new(),
             has_postponed_removal: false,
             is_disk_current: false,
+            accepts_data_loss: false,
+            has_unsaved_verdict: false,
             has_matching_mark: false,
             is_superseded: false,
             space: SpaceState::default(),

@@ -159,6 +159,12 @@ impl SlotReplica {
         }
     }
 
+    /// Whether the node was a member, and has left the replica set since its last promise.
+    pub fn is_promise_revoked(&self) -> bool {
+        self.log.promised_epoch > Epoch::default()
+            && [Incarnation::NONE, Incarnation::DEPARTED].contains(&self.log.promised_incarnation)
+    }
+
     /// Records that a learner has reached a member's `commit_lsn`. A switch can follow the report
     /// of that even after the copy is cancelled, so `DEPARTED` must be off the disk before it.
     pub fn complete_initial_copy(&mut self, commit_lsn: Lsn, queue: &mut WriteQueue) {

@@ -47,6 +47,8 @@ pub enum BatchOutcome {
 pub struct BatchWriter<F: FileSystem> {
     writer: LogWriter<F>,
     boot_count: u64,
+    /// Whether the node's boot history must be saved before the writes.
+    has_unsaved_verdict: bool,
     /// Precede `remaining_writes`.
     log_writes: Vec<LogWrite>,
     remaining_writes: VecDeque<DiskWrite>,
@@ -57,7 +59,14 @@ pub struct BatchWriter<F: FileSystem> {
 impl<F: FileSystem> BatchWriter<F> {
     pub(super) fn new(writer: LogWriter<F>, boot_count: u64) -> Self {
         let (log_writes, remaining_writes, witness_writes) = Default::default();
-        Self { writer, boot_count, log_writes, remaining_writes, witness_writes }
+        Self {
+            writer,
+            boot_count,
+            has_unsaved_verdict: false,
+            log_writes,
+            remaining_writes,
+            witness_writes,
+        }
     }
 
     /// Starts a batch, and returns whether it needs a sync.
@@ -66,6 +75,7 @@ impl<F: FileSystem> BatchWriter<F> {
         let mut batch = mem::take(&mut self.remaining_writes).into();
         let mut replica = node.lock_replica();
         replica.take_writes(&mut batch);
+        self.has_unsaved_verdict |= replica.take_unsaved_verdict();
         node.record_files.lock().drain(..).for_each(|file| self.writer.add_record_file(file));
         drop(replica);
         self.remaining_writes = batch.into();
@@ -85,6 +95,13 @@ impl<F: FileSystem> BatchWriter<F> {
 
     /// After an error the process must stop.
     pub fn write_batch(&mut self, node: &StorageNode<F>) -> Result<BatchOutcome> {
+        if self.has_unsaved_verdict {
+            match node.save_boot_history() {
+                Err(error) if !error.is_fatal() => return Ok(BatchOutcome::Blocked(error)),
+                result => result?,
+            }
+            self.has_unsaved_verdict = false;
+        }
         loop {
             let is_batched =
                 |write: &mut _| matches!(write, DiskWrite::Log(_) | DiskWrite::Witness(_));

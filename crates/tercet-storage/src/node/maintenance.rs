@@ -44,7 +44,7 @@ impl<F: FileSystem> StorageNode<F> {
         for slot in corrupt_slots {
             replica.handle_corrupt_slot(slot);
         }
-        let (status, boots) = (replica.get_status(), replica.get_boot_history());
+        let status = replica.get_status();
         drop(replica);
         // The mark does not cover the file that lists the stale slots, which a rollback can revert.
         let is_verified = status.unverified_slot_count == 0 && status.stale_slot_count == 0;
@@ -52,9 +52,22 @@ impl<F: FileSystem> StorageNode<F> {
 
         let mut state = self.maintenance.lock();
         self.reclaim_space(&mut state, disk_space != DiskSpace::Available, now);
-        let identity = &mut state.identity;
+        self.update_identity(&mut state.identity, is_verified)?;
+        if is_verified {
+            self.marks.confirm_disk();
+            self.lock_replica().confirm_disk();
+        }
+        Ok(())
+    }
+
+    pub(super) fn save_boot_history(&self) -> Result<()> {
+        self.update_identity(&mut self.maintenance.lock().identity, false)
+    }
+
+    /// The boot history is read under the lock of `identity`, so that no older one replaces it.
+    fn update_identity(&self, identity: &mut Identity, is_verified: bool) -> Result<()> {
         let mut changed = identity.clone();
-        changed.boots = boots;
+        changed.boots = self.lock_replica().get_boot_history();
         changed.may_replace_absent_node &= !is_verified;
         if *identity != changed {
             changed.save(&self.fs)?;
@@ -65,10 +78,6 @@ impl<F: FileSystem> StorageNode<F> {
                     tracing::warn!(%error, "cannot remove the quarantined files");
                 }
             }
-        }
-        if is_verified {
-            self.marks.confirm_disk();
-            self.lock_replica().confirm_disk();
         }
         Ok(())
     }

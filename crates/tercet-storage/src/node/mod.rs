@@ -135,6 +135,9 @@ impl<F: FileSystem> StorageNode<F> {
         let mut replica = Replica::new(id, options.limits, identity.boots.clone(), recovered, now);
         let obligations = writer.get_witness_log().take_recovered_obligations();
         replica.restore_obligations(obligations, options.accepts_data_loss);
+        if options.accepts_data_loss {
+            replica.accept_data_loss();
+        }
         if marks.is_disk_current() {
             replica.confirm_disk();
         }

@@ -252,3 +252,44 @@ fn report_counts_a_digest_mismatch_only_while_the_slot_is_disputed() {
         assert_eq!(node.build_report(Time(0)).digest_mismatch_count, u64::from(is_disputed));
     }
 }
+
+/// The node has left slot 0 and copied it again. The copy is cancelled if `is_dropped`.
+fn start_former_member(disk: &SimulatedDisk, options: &NodeOptions, is_dropped: bool) {
+    let (node, mut writer) =
+        StorageNode::start(boot_disk(disk, options), NodeId(1), &Topology::default(), Time(0));
+    let mut apply_topology = |membership, epoch| {
+        node.apply_topology(&build_topology(membership, epoch), Time(0));
+        writer.take_batch(&node);
+        writer.write_batch(&node).unwrap();
+        node.lock_replica().handle_writes_durable(0, Time(0));
+    };
+    apply_topology(Membership::Member, 1);
+    if is_dropped {
+        apply_topology(Membership::Absent, 2);
+    }
+    drop((node, writer));
+    let mut recovered = boot_disk(disk, options);
+    let fence = LogWrite::Fence { slot: 0, epoch: Epoch(1), incarnation: Incarnation::NONE };
+    recovered.writer.write(&[fence]).unwrap();
+    disk.kill_process();
+}
+
+#[test]
+fn former_member_that_starts_as_a_member_does_not_vote_even_after_another_restart() {
+    for is_dropped in [true, false] {
+        let disk = SimulatedDisk::new(0);
+        let options = NodeOptions { slot_ranges: vec![SlotRange::new(0, 0)], ..build_options() };
+        start_former_member(&disk, &options, is_dropped);
+        for (accepts_data_loss, stale_slot_count) in [(false, 1), (false, 1), (true, 0)] {
+            let recovered = boot_disk(&disk, &NodeOptions { accepts_data_loss, ..options.clone() });
+            let topology = build_topology(Membership::Member, 9);
+            recovered.check_topology(NodeId(1), &topology).unwrap();
+            let (node, mut writer) = StorageNode::start(recovered, NodeId(1), &topology, Time(0));
+            assert_eq!(node.get_status().replica.stale_slot_count, stale_slot_count);
+            // The new promise replaces the evidence.
+            writer.take_batch(&node);
+            writer.write_batch(&node).unwrap();
+            disk.kill_process();
+        }
+    }
+}

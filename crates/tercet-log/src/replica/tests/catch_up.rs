@@ -378,3 +378,19 @@ fn records_are_requested_from_other_peer_when_no_snapshot_arrives() {
         assert_ne!(retry.unwrap().storage_node, too_old_peer, "{earlier_failure_count}");
     }
 }
+
+#[test]
+fn former_member_votes_at_once_only_if_it_returns_as_a_learner() {
+    for is_learner in [true, false] {
+        let (mut harness, _) = Harness::with_records(4);
+        harness.replica.handle_topology(&[], Vec::new(), harness.now);
+        if is_learner {
+            harness.hosting.role = ReplicaRole::Learner;
+            harness.publish_topology(&[]);
+        }
+        harness.hosting.role = ReplicaRole::Member;
+        harness.publish_topology(&[]);
+        assert_eq!(harness.replica.get_status().stale_slot_count, u32::from(!is_learner));
+        assert_eq!(harness.replica.get_boot_history().has_stale_slots(), !is_learner);
+    }
+}
