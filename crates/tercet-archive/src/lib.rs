@@ -31,4 +31,4 @@ pub use key_filter::KeyFilter;
 pub use location::{Location, LocationArgs, LocationOptions};
 pub use log::{LogRange, find_positions_at};
 pub use replay::{ReplayedSlot, SlotContents, plan_batches, replay_batch, replay_slots};
-pub use table::{apply_effect, apply_effects, visit_keys};
+pub use table::{apply_effect, apply_effects, find_export_marker, visit_keys};

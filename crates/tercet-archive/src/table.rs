@@ -2,8 +2,9 @@
 
 use anyhow::Result;
 use tercet_data::SlotTable;
-use tercet_data::effect::{Effect, decode_effects};
-use tercet_loader::is_marker;
+use tercet_data::effect::{Effect, decode_effects, find_string};
+use tercet_loader::{format_export_marker_key, is_marker};
+use tercet_log::Slot;
 use tercet_rdb::RdbValue;
 
 /// The key is hashed again, because a reader does not have its cluster's secret hash seed.
@@ -16,6 +17,12 @@ pub fn apply_effects(table: &mut SlotTable, effects: &[u8]) -> Result<()> {
     decode_effects(effects).try_for_each(|effect| apply_effect(table, effect?))?;
     drop(table.take_garbage());
     Ok(())
+}
+
+/// Returns the value that `effects` give to the marker key of a standby's `slot`.
+pub fn find_export_marker(slot: Slot, effects: &[u8]) -> Option<Vec<u8>> {
+    decode_effects(effects).flatten().find(|effect| is_marker(effect.key))?;
+    find_string(effects, format_export_marker_key(slot).as_bytes())
 }
 
 /// Calls `visit` with each key, its value and its deadline, and returns the number of keys. Leaves

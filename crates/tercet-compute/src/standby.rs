@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use parking_lot::Mutex;
 use tercet_cluster::{StandbyRole, Topology};
 use tercet_commands::CommandError;
-use tercet_log::SLOT_COUNT;
+use tercet_log::{SLOT_COUNT, Slot};
 
 /// The time that a standby's changes see. Nothing is deleted then, since a key's renewal may still be on its way.
 pub(crate) const STANDBY_CLOCK_MS: u64 = 1;
@@ -18,6 +18,11 @@ pub(crate) fn make_write_error() -> CommandError {
     CommandError::Internal(
         "this cluster is a standby, and refuses writes until `tercet promote`".into(),
     )
+}
+
+#[cold]
+pub(crate) fn make_loading_error(slot: Slot) -> CommandError {
+    CommandError::Coded(format!("LOADING Slot {slot} of this standby is being copied").into())
 }
 
 #[derive(Default)]

@@ -31,7 +31,7 @@ pub fn run_export(args: ExportArgs) -> Result<()> {
 async fn select_mode(args: &ExportArgs) -> Result<()> {
     let (network, controller) = connect_to_cluster(&args.network).await?;
     let client = ClusterClient::new(controller.clone(), Connector::new(&args.client, &network)?);
-    let source = Source::new(network, controller);
+    let source = Source { requires_complete_slots: true, ..Source::new(network, controller) };
     let verify = |peer| verify_peer(peer, client.clone(), Direction::Export, 0);
     match (&args.rdb, &args.target) {
         (Some(path), _) if args.verify => verify(Peer::Files(vec![path.clone()])).await,
@@ -63,6 +63,8 @@ async fn select_mode(args: &ExportArgs) -> Result<()> {
                 let target = ClusterClient::connect(connector, address)
                     .await
                     .with_context(describe_failure)?;
+                // It goes on with the complete slots.
+                let source = Source { requires_complete_slots: false, ..source };
                 return standby::export_to_standby(args, source, target).await;
             }
             ensure!(

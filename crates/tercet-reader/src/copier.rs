@@ -12,6 +12,7 @@ use tercet_log::message::{ReadError, ReadItem, ReadOperation, ReadTarget};
 use tercet_log::{HashRange, NodeId, RecordHeader, Slot};
 use tokio::time::{Instant, timeout};
 
+use crate::incomplete_slots::{SnapshotChecker, starts_copy};
 use crate::progress::{SlotProgress, Slots, Succession};
 use crate::{Cut, ItemSink, Source};
 
@@ -43,6 +44,7 @@ pub(crate) struct Copier {
     node: NodeId,
     slots: Slots,
     cut: Option<Arc<Cut>>,
+    requires_complete_slots: bool,
     started_snapshots: BTreeSet<Slot>,
     /// Not yet passed to the sink.
     items: Vec<Item>,
@@ -50,7 +52,8 @@ pub(crate) struct Copier {
 
 impl Copier {
     pub fn new(node: NodeId, slots: Slots, cut: Option<Arc<Cut>>) -> Self {
-        Self { node, slots, cut, started_snapshots: BTreeSet::new(), items: Vec::new() }
+        let (started_snapshots, items) = Default::default();
+        Self { node, slots, cut, requires_complete_slots: false, started_snapshots, items }
     }
 
     /// A failure of the storage node is not an error: the progress so far is returned.
@@ -68,6 +71,8 @@ impl Copier {
         let (start, mut has_response, mut is_pause_due) = (Instant::now(), false, false);
         // A slow sink is no reason to leave the node.
         let (mut total_wait, mut has_timed_out) = (Duration::ZERO, false);
+        let mut snapshot_checker = SnapshotChecker::default();
+        self.requires_complete_slots = source.requires_complete_slots;
         let read_error =
             match source.start_read(&topology, self.node, self.create_operation(is_snapshot)).await
             {
@@ -93,6 +98,8 @@ impl Copier {
                     for item in self.items.drain(..) {
                         if let Item::Record(record) = &item {
                             source.count_disputed_record(record);
+                        } else if self.requires_complete_slots {
+                            snapshot_checker.check_item(&source, &item)?;
                         }
                         sink.add_item(item).await?;
                     }
@@ -153,6 +160,7 @@ impl Copier {
                 for record in batch.decode() {
                     let record = LogRecord::from(&record?);
                     let is_excluded = self.cut.as_ref().map(|cut| cut.excludes(&record));
+                    let is_gap = self.requires_complete_slots && starts_copy(&record);
                     let progress = self.get_progress(record.slot)?;
                     let is_past_cut = progress.is_cut && is_excluded.is_some();
                     if is_past_cut || progress.check_record(&record)? != Succession::Next {
@@ -160,6 +168,8 @@ impl Copier {
                     }
                     if is_excluded == Some(true) {
                         progress.is_cut = true;
+                    } else if is_gap {
+                        *progress = SlotProgress::default();
                     } else {
                         progress.advance_to(record.position);
                         self.items.push(Item::Record(record));

@@ -20,6 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::batch_queue::{Batch, BatchReceiver, BatchSender, create_queue};
+use crate::incomplete_slots::starts_copy;
 use crate::probe::{ProbeMode, Probes};
 use crate::progress::{SlotProgress, Slots, Stall, Succession};
 use crate::round::STALL_TIMEOUT;
@@ -191,7 +192,7 @@ impl Following {
             }
             let mut records = Vec::new();
             let result = tokio::select! {
-                Some(item) = items.next() => item.and_then(|item| accept_item(item, slots, &mut records)),
+                Some(item) = items.next() => item.and_then(|item| accept_item(&self.source, item, slots, &mut records)),
                 Some(answers) = probes.join_next() => {
                     let answers = answers?;
                     target.take().map_or(Ok(()), |target| target.check_stall(&answers, slots))?;
@@ -216,6 +217,7 @@ impl Following {
 }
 
 fn accept_item(
+    source: &Source,
     item: Option<ReadItem>,
     slots: &mut Slots,
     records: &mut Vec<LogRecord>,
@@ -230,6 +232,10 @@ fn accept_item(
                     .with_context(|| format!("slot {slot} was not requested"))?;
                 let succession = progress.check_record(&record)?;
                 ensure!(succession == Succession::Next, "the log of slot {slot} has lost records");
+                ensure!(
+                    !(source.requires_complete_slots && starts_copy(&record)),
+                    "a copy of slot {slot} has begun"
+                );
                 progress.advance_to(record.position);
                 records.push(record);
             }

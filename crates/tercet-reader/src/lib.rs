@@ -19,6 +19,7 @@ mod copier;
 mod cut;
 mod fallback;
 mod follower;
+mod incomplete_slots;
 mod named_position;
 mod pause;
 mod probe;

@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::copier::{Copier, RequestKind};
+use crate::incomplete_slots::starts_copy;
 use crate::probe::ProbeMode;
 use crate::progress::{Fallback, SlotProgress, Slots, Stall};
 use crate::tail::Tail;
@@ -365,8 +366,10 @@ impl Source {
             match self.read_tails(&topology, node, tails).await {
                 Ok(tails) => tails.into_iter().for_each(|(slot, tail)| {
                     slots.entry(slot).or_default().has_tail = true;
-                    let is_included =
-                        |record: &LogRecord| cut.as_ref().is_none_or(|cut| !cut.excludes(record));
+                    let is_included = |record: &LogRecord| {
+                        cut.as_ref().is_none_or(|cut| !cut.excludes(record))
+                            && !(self.requires_complete_slots && starts_copy(record))
+                    };
                     round
                         .tail_items
                         .extend(tail.records.into_iter().take_while(is_included).map(Item::Record));

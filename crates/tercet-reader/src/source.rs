@@ -40,6 +40,8 @@ pub struct Source {
     pub retry_timeout: Duration,
     /// The location of the continuous backup, for the records that no replica has any more.
     pub archive: Option<Location>,
+    /// Whether a slot that a standby is copying fails a snapshot, and is a gap in the log.
+    pub requires_complete_slots: bool,
     /// When a fetch from each storage node last failed.
     pub fetch_failure_times: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
     pub slow_nodes: SlowNodes,
@@ -104,6 +106,7 @@ impl Source {
             cluster_id,
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
             archive: None,
+            requires_complete_slots: false,
             fetch_failure_times: Arc::default(),
             slow_nodes: SlowNodes::default(),
             dispute_count: Arc::default(),

@@ -19,6 +19,9 @@ pub use double::DoubleBuffer;
 pub use integer::parse_integer;
 pub use reply::{Frame, MalformedReply, ReplyScanner, parse_frame};
 pub use request::{Arguments, Limits, ProtocolError, Request, RequestParser, encode_request};
-pub use slot::{SLOT_COUNT, find_slot_tag, format_export_marker_key, get_hash_tag, hash_slot};
+pub use slot::{
+    SLOT_COUNT, find_slot_tag, format_export_marker_key, get_hash_tag, hash_slot,
+    parse_complete_marker,
+};
 pub use value::Value;
 pub use writer::{Protocol, ReplyWriter};

@@ -41,6 +41,14 @@ pub fn format_export_marker_key(slot: u16) -> String {
     format!("tercet-export:{{{}}}", find_slot_tag(slot))
 }
 
+/// Returns the standby's role ID in the value of a marker key, unless the slot holds only a part of a copy.
+/// `tercet-export` has the format.
+pub fn parse_complete_marker(marker: &[u8]) -> Option<u64> {
+    let mut words = str::from_utf8(marker).ok()?.split(' ');
+    let role_id = u64::from_str_radix(words.next()?, 16).ok()?;
+    (!words.nth(1)?.starts_with("partial-")).then_some(role_id)
+}
+
 /// Returns the smallest positive number whose decimal form hashes to `slot`.
 pub fn find_slot_tag(slot: u16) -> u32 {
     static TAGS: LazyLock<Vec<u32>> = LazyLock::new(|| {

@@ -79,8 +79,11 @@ pub fn run_backup(args: BackupArgs) -> Result<()> {
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(async {
         let (network, controller) = connect_to_cluster(&args.network).await?;
-        let source =
-            Source { retry_timeout: args.storage_timeout, ..Source::new(network, controller) };
+        let source = Source {
+            retry_timeout: args.storage_timeout,
+            requires_complete_slots: true,
+            ..Source::new(network, controller)
+        };
         let progress = Progress::new(source.clone(), args.continuous);
         if args.continuous {
             tokio::spawn(source.clone().watch_clocks());

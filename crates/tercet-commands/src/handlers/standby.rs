@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tercet_data::effect::{Change, Effect, EffectClass, Opcode, decode_effects};
 use tercet_data::stream::StreamDelta;
 use tercet_data::{AccessError, ExpiryUpdate, Residency, SlotTable};
-use tercet_resp::{format_export_marker_key, hash_slot};
+use tercet_resp::{format_export_marker_key, hash_slot, parse_complete_marker};
 
 use crate::{
     CommandError, CommandResult, Context, DEDUPLICATION_CLUSTER_VERSION, Requirement,
@@ -40,7 +40,7 @@ fn check_marker_key(key: &[u8]) -> CommandResult {
 }
 
 /// Whether the slot holds a state of the source of the role `role_id`, and not a part of a copy. Returns `None` if its
-/// marker is not resident. `tercet-export` has the marker's format.
+/// marker is not resident.
 pub fn is_slot_complete(table: &SlotTable, marker_key: &str, role_id: u64) -> Option<bool> {
     let mut effects = Vec::new();
     let mut transaction = table.begin_shared(0, &mut effects);
@@ -48,9 +48,7 @@ pub fn is_slot_complete(table: &SlotTable, marker_key: &str, role_id: u64) -> Op
         Err(AccessError::NotResident) => return None,
         result => result.ok().flatten().unwrap_or_default(),
     };
-    let mut words = str::from_utf8(marker).unwrap_or_default().split(' ');
-    let has_role = words.next().is_some_and(|id| u64::from_str_radix(id, 16) == Ok(role_id));
-    Some(has_role && words.nth(1).is_some_and(|contents| !contents.starts_with("partial-")))
+    Some(parse_complete_marker(marker) == Some(role_id))
 }
 
 /// Replies with the marker's value, also while memory or storage is full.

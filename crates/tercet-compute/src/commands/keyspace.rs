@@ -2,6 +2,7 @@
 //! atomic and the whole is not.
 
 mod count;
+mod incomplete_slots;
 mod key_array;
 mod key_matcher;
 mod listing;
@@ -68,11 +69,15 @@ impl ServerContext<'_> {
         let (node, mut traversal) = (self.node, self.begin_traversal());
         let owned = OwnedSlots::collect(node, SlotRange::ALL);
         let slots = node.slots.empty_slots.iter_others_from_random(rand::random());
+        // Only a visit shows whether a standby's empty slot is incomplete.
+        let is_standby = node.metadata.standby.get_following_role_id().is_some();
+        let slots = slots.chain(SlotRange::ALL.iter().take_while(|_| is_standby));
         let slots =
             slots.filter(|&slot| owned.contains(slot)).map(|slot| SlotRange::new(slot, slot));
         let (mut key, random) = (None, rand::random());
         let step = &mut |_, execution: &mut Execution| {
-            key = match execution.with_transaction(|transaction| transaction.get_random_key(random))
+            key = match execution
+                .with_read_transaction(|transaction| transaction.get_random_key(random))
             {
                 Ok(key) => key,
                 Err(missing) => return Visit::ReadNames(vec![missing], Retention::Names),

@@ -70,12 +70,16 @@ impl ServerContext<'_> {
                                 .into(),
                         );
                     }
-                    if old_role.is_none()
-                        && self.count_keys(SlotRange::ALL).await? > 0
-                        // The keys of a concurrent exporter do not count.
-                        && StandbyRole::find(&self.node.controller.get_topology()).is_none()
-                    {
-                        return Err("a cluster that has keys needs `tercet demote` first".into());
+                    if old_role.is_none() {
+                        let key_count = self.count_keys(SlotRange::ALL).await;
+                        // A concurrent exporter's keys and incomplete slots do not count.
+                        if StandbyRole::find(&self.node.controller.get_topology()).is_none()
+                            && key_count? > 0
+                        {
+                            return Err(
+                                "a cluster that has keys needs `tercet demote` first".into()
+                            );
+                        }
                     }
                     let revision =
                         topology.metadata.get(StandbyRole::KEY).map(|entry| entry.revision);

@@ -6,12 +6,12 @@ use tercet_resp::{ReplyWriter, format_export_marker_key};
 
 use super::Execution;
 use crate::pubsub::Message;
-use crate::standby::{STANDBY_CLOCK_MS, make_write_error};
+use crate::standby::{STANDBY_CLOCK_MS, make_loading_error, make_write_error};
 
 impl Execution {
     /// False for a slot of a standby that holds a part of a copy. `None` if its marker is not resident.
     #[inline]
-    pub(super) fn is_slot_complete(&self) -> Option<bool> {
+    pub fn is_slot_complete(&self) -> Option<bool> {
         let Some(role_id) = self.standby_time_ms.and(self.standby_id) else { return Some(true) };
         let locked = self.locked_slot.as_ref().expect("a slot is attached");
         let marker_key = format_export_marker_key(locked.slot);
@@ -62,10 +62,7 @@ impl Execution {
                     self.missed_keys.push(marker_key.into_bytes());
                     return Outcome::NotResident;
                 }
-                _ => {
-                    let message = format!("LOADING Slot {slot} of this standby is being copied");
-                    return self.refuse_command(CommandError::Coded(message.into()), reply);
-                }
+                _ => return self.refuse_command(make_loading_error(slot), reply),
             }
         }
         // The marker describes the latest state, and the committed one can be a part of a copy.

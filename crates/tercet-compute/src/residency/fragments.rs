@@ -68,6 +68,24 @@ impl ResidencyManager {
         self.read_fragment(target, Bytes::copy_from_slice(key), HashRange::ALL).await
     }
 
+    /// Returns the effects that create a small `key`.
+    pub(crate) async fn read_key_effects(
+        self: &Arc<Self>,
+        target: ReadTarget,
+        key: Bytes,
+    ) -> io::Result<Vec<u8>> {
+        let member_range = HashRange::ALL;
+        let operation = ReadOperation::Fetch { target, key, member_range, max_key_bytes: None };
+        self.read_with_retries(target.slot, operation, |mut stream| async move {
+            let mut all_effects = Vec::new();
+            while let Some(effects) = receive_effects(&mut stream).await? {
+                all_effects.extend_from_slice(&effects);
+            }
+            Ok(all_effects)
+        })
+        .await
+    }
+
     /// Whether any field of a hash has a deadline.
     pub(super) async fn find_field_deadline(
         self: &Arc<Self>,

@@ -300,7 +300,7 @@ impl ResidencyManager {
     }
 }
 
-fn make_read_target(log: &SlotLog) -> ReadTarget {
+pub(crate) fn make_read_target(log: &SlotLog) -> ReadTarget {
     ReadTarget { slot: log.slot(), owner_epoch: Some(log.epoch()), min_lsn: log.commit_lsn() }
 }
 

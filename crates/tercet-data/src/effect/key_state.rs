@@ -1,7 +1,7 @@
 //! One key, rebuilt from its effects without a table.
 
 use super::apply::apply_effect;
-use super::{Effect, EffectEncoder, EffectError};
+use super::{Effect, EffectEncoder, EffectError, decode_effects};
 use crate::ValueView;
 use crate::entry::Entry;
 
@@ -23,4 +23,14 @@ impl KeyState {
     pub fn get_value(&self) -> Option<(ValueView<'_>, Option<u64>)> {
         self.0.as_ref().map(|entry| (entry.view(&[]), entry.deadline_ms()))
     }
+}
+
+/// Returns the string that `effects` leave in an absent `key`.
+pub fn find_string(effects: &[u8], key: &[u8]) -> Option<Vec<u8>> {
+    let mut state = KeyState::default();
+    for effect in decode_effects(effects).flatten().filter(|effect| effect.key == key) {
+        state.apply_effect(effect).ok()?;
+    }
+    let (ValueView::String(value), _) = state.get_value()? else { return None };
+    Some(value.to_vec())
 }

@@ -23,7 +23,7 @@ mod snapshot;
 pub use change::Change;
 pub use digest::{DigestBuilder, compute_name_digest};
 pub use element_counts::ElementCounts;
-pub use key_state::KeyState;
+pub use key_state::{KeyState, find_string};
 pub use reducer::Reducer;
 pub(crate) use snapshot::PushBatch;
 

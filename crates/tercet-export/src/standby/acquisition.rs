@@ -8,7 +8,7 @@ use tercet_loader::ClusterClient;
 use tercet_log::Slot;
 use tercet_reader::{NamedPosition, Source};
 
-use super::relay::{Relay, read_topology};
+use super::relay::{POLL_INTERVAL, Relay, read_topology};
 use super::target::{Target, generate_role, read_role};
 
 const OVERWRITE_ADVICE: &str =
@@ -41,6 +41,15 @@ fn find_overwrite_refusal(source: &Topology, target: ClusterId) -> Option<String
         "it has left an export from this source, so it may have newer keys; to delete them, run \
          `tercet remove-reader {name}` on the source first"
     ))
+}
+
+async fn wait_for_role(client: &ClusterClient) -> Result<()> {
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        if read_role(client, None).await?.1.is_some() {
+            return Ok(());
+        }
+    }
 }
 
 /// Makes the target a standby of `source`, unless it is one already.
@@ -82,7 +91,12 @@ pub async fn acquire_target(
             Some(_) if overwrites => find_overwrite_refusal(&topology, cluster_id),
             Some(_) => Some(format!("it is demoted; {OVERWRITE_ADVICE}")),
             None => {
-                (client.count_keys().await? > 0).then(|| format!("it has keys; {OVERWRITE_ADVICE}"))
+                // DBSIZE gets LOADING once another exporter has taken the target.
+                let has_keys = tokio::select! {
+                    key_count = client.count_keys() => key_count? > 0,
+                    result = wait_for_role(&client) => result.map(|()| true)?,
+                };
+                has_keys.then(|| format!("it has keys; {OVERWRITE_ADVICE}"))
             }
         };
         let swap = refusal

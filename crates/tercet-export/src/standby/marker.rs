@@ -4,10 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 use std::num::NonZeroU64;
 
+use tercet_archive::find_export_marker;
 use tercet_cluster::PromotionId;
-use tercet_data::ValueView;
-use tercet_data::effect::{KeyState, decode_effects};
-use tercet_loader::{format_export_marker_key, is_marker};
 use tercet_log::{SLOT_COUNT, Slot};
 use tercet_reader::Position;
 
@@ -122,14 +120,7 @@ impl Display for Marker {
 
 /// Returns the marker that the last of the source's `effects` on it leaves, if the source is or was a standby.
 pub fn find_source_marker(slot: Slot, effects: &[u8]) -> Option<Marker> {
-    let mut state = KeyState::default();
-    for effect in decode_effects(effects).flatten() {
-        if is_marker(effect.key) && effect.key == format_export_marker_key(slot).as_bytes() {
-            state.apply_effect(effect).ok()?;
-        }
-    }
-    let (ValueView::String(text), _) = state.get_value()? else { return None };
-    Marker::parse_any_role(str::from_utf8(text).ok()?)
+    Marker::parse_any_role(str::from_utf8(&find_export_marker(slot, effects)?).ok()?)
 }
 
 /// Returns the time up to which every slot is complete, according to the progress that `is_trusted` accepts.

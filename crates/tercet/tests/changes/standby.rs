@@ -380,6 +380,18 @@ fn incomplete_slots_are_neither_read_nor_promoted() {
     assert_eq!(connection.call(["GET", "a"]), Value::Null);
 }
 
+/// Sends the first part of a new copy, which clears the slot.
+fn begin_copy(standby: &Cluster, slot: u16) {
+    let (mut client, key) = (standby.connect(), tercet_loader::format_export_marker_key(slot));
+    let marker = client.call(["GET", &key]).as_str().unwrap().to_owned();
+    let role_id = u64::from_str_radix(marker.split(' ').next().unwrap(), 16).unwrap();
+    let (partial, role_id) = (format!("{role_id:x} 1 partial-1"), role_id.to_string());
+    let mut effects = Vec::new();
+    tercet_data::effect::encode_clear(&mut effects);
+    let header = ["STANDBY", "APPLY", &key, &role_id, &marker, &partial].map(str::as_bytes);
+    assert_eq!(client.call([&header[..], &[&effects]].concat()), partial.as_str().into());
+}
+
 #[test]
 fn standby_of_a_standby_takes_only_complete_slots() {
     let [source, middle, last] = [(); 3].map(|()| Cluster::builder().compute_nodes(1).start());
@@ -395,15 +407,7 @@ fn standby_of_a_standby_takes_only_complete_slots() {
     exporter.wait_for_text("Following");
     assert_eq!(connection.call(["GET", "a"]), "late".into());
 
-    // The first part of a new copy clears the slot.
-    let (mut client, key) = (middle.connect(), tercet_loader::format_export_marker_key(15495));
-    let marker = client.call(["GET", &key]).as_str().unwrap().to_owned();
-    let role_id = u64::from_str_radix(marker.split(' ').next().unwrap(), 16).unwrap();
-    let (partial, role_id) = (format!("{role_id:x} 1 partial-1"), role_id.to_string());
-    let mut effects = Vec::new();
-    tercet_data::effect::encode_clear(&mut effects);
-    let header = ["STANDBY", "APPLY", &key, &role_id, &marker, &partial].map(str::as_bytes);
-    assert_eq!(client.call([&header[..], &[&effects]].concat()), partial.as_str().into());
+    begin_copy(&middle, 15495);
     exporter.wait_for_text("Copying: 16383 of");
     assert_eq!(connection.call(["GET", "a"]), "late".into());
 }
@@ -551,12 +555,62 @@ fn cluster_with_full_disks_can_be_demoted() {
 
 #[test]
 fn listing_of_an_incomplete_standby_is_refused() {
-    let [source, standby] = start_two_clusters();
-    call_all(&mut source.connect(), &["SET a missing"]);
-    let _exporter = start_export(&source, &standby, &["--slots", "0-0"]);
-    let reply = standby.connect().call(["KEYS", "a*"]);
-    tercet_testkit::expect_known_failure(match reply.as_array() {
-        Some([]) => Err("KEYS omits the keys of a slot that has not been copied".to_owned()),
-        _ => Ok(()),
+    let [source, mut standby] = [(); 2].map(|()| Cluster::builder().compute_nodes(1).start());
+    // Their slots are 3300 and 15495.
+    call_all(&mut source.connect(), &["SET b copied", "SET a missing"]);
+    start_export(&source, &standby, &["--slots", "0-7999"]).stop();
+    // After the restart, no marker is resident at first.
+    for is_restarted in [false, true] {
+        if is_restarted {
+            standby.restart(standby.find_nodes(Role::Compute)[0]);
+            wait_for_reply(&mut standby.connect(), "GET b", "copied");
+        }
+        let mut connection = standby.connect().connect_to_owner("a").unwrap();
+        for command in ["KEYS a*", "DBSIZE", "SCAN 0 COUNT 99999", "CLUSTER COUNTKEYSINSLOT 15495"]
+        {
+            let reply = connection.call(command.split(' ').collect::<Vec<_>>());
+            let is_refused = reply.as_error().is_some_and(|error| error.starts_with("LOADING"));
+            assert!(is_refused, "{command}: {:.200}", format!("{reply:?}"));
+        }
+        assert_eq!(connection.call(["KEYS", "b"]), Value::Array(vec!["b".into()]));
+    }
+    let (backup_path, file_path) = (get_path(&standby, "backup"), get_path(&standby, "all.rdb"));
+    let tools =
+        [&["backup", &backup_path][..], &["export", "--rdb", &file_path, "--format", "redis"]];
+    for arguments in tools {
+        assert_fails_with(standby.build_command(arguments), "of this standby is being copied");
+    }
+
+    start_export(&source, &standby, &[]).stop();
+    assert_eq!(standby.connect().call(["KEYS", "a*"]), Value::Array(vec!["a".into()]));
+    tools.into_iter().for_each(|arguments| _ = standby.run_command(arguments));
+
+    let mut archiver = Tool::spawn(&standby, &["backup", &backup_path, "--continuous"]);
+    wait_until("a second backup", DEFAULT_TIMEOUT, || {
+        standby.run_command(&["list-backups", &backup_path]).contains("--time")
     });
+    begin_copy(&standby, 15495);
+    archiver.wait_for_text("slot 15495 of this standby is being copied");
+    start_export(&source, &standby, &[]).stop();
+    archiver.stop();
+}
+
+#[test]
+fn scan_of_another_nodes_incomplete_slot_is_refused() {
+    let source = Cluster::builder().compute_nodes(1).start();
+    let standby = Cluster::builder().compute_nodes(2).start();
+    call_all(&mut source.connect(), &["SET a copied"]);
+    start_export(&source, &standby, &[]).stop();
+    let scan_at_each_node = || {
+        let addresses = standby.get_addresses(Role::Compute);
+        Vec::from_iter(addresses.iter().map(|address| {
+            let mut connection = tercet_testkit::Connection::open(address).unwrap();
+            format!("{:?}", connection.call(["CLUSTERSCAN", "0-{a}-0", "SLOT", "15495"]))
+        }))
+    };
+    let replies = scan_at_each_node();
+    assert!(replies.iter().all(|reply| reply.contains("tercet-export")), "{replies:?}");
+    begin_copy(&standby, 15495);
+    let replies = scan_at_each_node();
+    assert!(replies.iter().all(|reply| reply.contains("LOADING")), "{replies:?}");
 }

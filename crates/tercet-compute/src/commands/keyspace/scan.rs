@@ -8,9 +8,11 @@ use std::ops::ControlFlow;
 
 use tercet_commands::{CommandError, CommandResult, Refusal, ScanOptions};
 use tercet_data::{CURSOR_BITS, ValueType};
+use tercet_log::message::ReadTarget;
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
 use tercet_resp::{find_slot_tag, hash_slot};
 
+use super::incomplete_slots::{MAX_MARKER_READ_COUNT, check_stored_markers};
 use super::key_matcher::KeyMatcher;
 use super::traversal::{SCAN_BATCH_SIZE, Traversal, Visit, make_read_error};
 use super::{KeyArray, find_pattern_slots, parse_slot};
@@ -171,16 +173,32 @@ impl<'a> ScanCall<'a> {
         }
     }
 
-    /// Lists the first keys of `slots`, which share their replicas and start at the cursor. If it
+    /// [`Self::scan_targets`] for the slots of other nodes. A standby's copy can begin or end meanwhile.
+    async fn scan_storage(&mut self, node: &Node, slots: &[Slot]) -> CommandResult<Option<usize>> {
+        let convert_error = |error| make_read_error(slots[0], &error);
+        let find_targets = || node.ownership.residency.find_foreign_targets(slots);
+        let targets = find_targets().await.map_err(convert_error)?;
+        check_stored_markers(node, &targets).await?;
+        let result = self.scan_targets(node, targets).await.map_err(convert_error)?;
+        if node.metadata.standby.get_following_role_id().is_some() {
+            check_stored_markers(node, &find_targets().await.map_err(convert_error)?).await?;
+        }
+        Ok(result)
+    }
+
+    /// Lists the first keys of `targets`, which share their replicas and start at the cursor. If it
     /// stops for lack of memory, returns the size to reserve.
-    async fn scan_storage(&mut self, node: &Node, slots: &[Slot]) -> io::Result<Option<usize>> {
+    async fn scan_targets(
+        &mut self,
+        node: &Node,
+        targets: Vec<ReadTarget>,
+    ) -> io::Result<Option<usize>> {
         let residency = &node.ownership.residency;
-        let targets = residency.find_foreign_targets(slots).await?;
         let segments =
             residency.read_segments(targets.clone(), self.cursor.key_hash..=u64::MAX).await?;
         self.read_count += 1;
         let max_clock_ms = node.metadata.get_current().settings.max_clock_ms;
-        let now_ms = match residency.read_expiry_time_ms(slots[0]) {
+        let now_ms = match residency.read_expiry_time_ms(targets[0].slot) {
             0 => (fetch_controller_time_ms(&node.network, &node.controller.get_topology()).await)
                 .ok_or_else(|| io::Error::other("the time for expiry is unknown"))?,
             now_ms => now_ms,
@@ -369,14 +387,17 @@ impl ServerContext<'_> {
                 }
                 let topology = node.controller.get_topology();
                 let get_replicas = |slot| Some(topology.slots.get(slot)?.replicas);
-                let slot_count = if call.cursor.key_hash == 0 { MAX_SLOTS_PER_READ } else { 1 };
+                let slot_count = match node.metadata.standby.get_following_role_id() {
+                    _ if call.cursor.key_hash != 0 => 1,
+                    Some(_) => MAX_MARKER_READ_COUNT,
+                    None => MAX_SLOTS_PER_READ,
+                };
                 let next_slots =
                     iter_slots_from(slot + 1).take(slot_count - 1).take_while(|&next| {
                         !node.slots.is_served(next) && get_replicas(next) == get_replicas(slot)
                     });
                 let batch = Vec::from_iter([slot].into_iter().chain(next_slots));
-                let read = Box::pin(call.scan_storage(node, &batch));
-                if let Some(bytes) = read.await.map_err(|error| make_read_error(slot, &error))? {
+                if let Some(bytes) = Box::pin(call.scan_storage(node, &batch)).await? {
                     Box::pin(self.reserve_key_array(bytes)).await?;
                 }
             }

@@ -11,6 +11,7 @@ use tercet_data::MissingNames;
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
 use tercet_pipeline::WaitReason;
 
+use super::incomplete_slots::check_locked_slot;
 use crate::commands::ServerContext;
 use crate::commands::script_host::HANDOFF_TIME_LIMIT;
 use crate::commit_dependency::{CommitDependency, Confirmation};
@@ -319,6 +320,10 @@ impl ServerContext<'_> {
         read: impl FnOnce(SlotRange) -> Slot,
     ) -> Option<SlotRange> {
         let (node, first) = (self.node, slots.first);
+        // Each slot of a standby needs a look at its marker.
+        if node.metadata.standby.get_following_role_id().is_some() {
+            return None;
+        }
         let previous = (traversal.skipped_slots.last_mut())
             .filter(|(run, old)| old.last < first && run.slots.contains(first) && run.is_intact());
         let read_run = |run: &LogRun| {
@@ -350,7 +355,7 @@ impl ServerContext<'_> {
         }
         // The tickets keep the names that were read until the steps have used them.
         let (mut reads, mut _previous_reads) = (Vec::<NameRead>::new(), Vec::new());
-        let (mut retained_lock, mut passes) = (None, Passes::default());
+        let (mut retained_lock, mut passes, mut checked_lsn) = (None, Passes::default(), None);
         loop {
             let execution = if is_enclosing_slot {
                 &mut *self.execution
@@ -372,6 +377,14 @@ impl ServerContext<'_> {
             if is_enclosing_slot && !reads.is_empty() {
                 let added_bytes = table.memory_bytes().saturating_sub(old_bytes);
                 execution.evict_for_names(added_bytes)?;
+            }
+            if access == Access::Read && execution.is_slot_complete() != Some(true) {
+                let result =
+                    Box::pin(check_locked_slot(self.node, execution, &mut checked_lsn)).await;
+                if result.is_err() && !is_enclosing_slot {
+                    _ = execution.finish_retaining_lock();
+                }
+                result?;
             }
             let visit = step(slot, execution);
             let (missing, retention, keeps_lock) = match &visit {
