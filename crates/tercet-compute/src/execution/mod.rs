@@ -6,6 +6,7 @@ mod residency;
 mod standby;
 mod waiter;
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -29,7 +30,7 @@ use crate::commit_dependency::{CommitDependency, Confirmation};
 use crate::node::Node;
 use crate::owned_command::SharedInput;
 use crate::pubsub::Message;
-use crate::replication::{ClockReading, CommitError, read_time};
+use crate::replication::{ClockReading, CommitError, read_clocks, read_time};
 use crate::residency::FetchedMemory;
 use crate::script_memory::ScriptCharge;
 use crate::settings::Settings;
@@ -159,6 +160,8 @@ pub(crate) struct Execution {
     /// The total wait for fetches under the slot's lock.
     pub fetch_time: std::time::Duration,
     fetched_memory: FetchedMemory,
+    /// Whether it may have yielded its thread, so that `now` can be long past.
+    has_suspended: Cell<bool>,
 }
 
 impl Execution {
@@ -213,6 +216,7 @@ impl Execution {
             keys_for_restart: None,
             fetch_time: std::time::Duration::ZERO,
             fetched_memory: FetchedMemory::default(),
+            has_suspended: Cell::new(false),
         }
     }
 
@@ -597,7 +601,8 @@ impl Execution {
             let adds_data = self.flags.contains(CommandFlags::DENYOOM);
             let kind = if adds_data { RecordKind::Effects } else { RecordKind::Removal };
             let locked = self.locked_slot.as_mut().expect("a slot is attached");
-            let lsn = locked.log.append(kind, &self.effects, self.now);
+            let end_time = if self.has_suspended.get() { read_clocks() } else { self.now };
+            let lsn = locked.log.append(kind, &self.effects, self.now, end_time);
             locked.table.seal_record(lsn);
             (locked.unconfirmed_arrival, self.uses_committed_view) = (None, false);
             self.worker.node.slots.finish_table_update(locked.slot, &mut locked.table);

@@ -14,6 +14,7 @@ use crate::worker::Worker;
 impl Execution {
     /// Call before yielding the thread.
     pub fn prepare_suspension(&self) {
+        self.has_suspended.set(true);
         self.locked_slot.as_ref().map(LockedSlot::prepare_suspension);
     }
 

@@ -202,12 +202,18 @@ impl SlotLog {
     }
 
     /// Replicates one record. The caller holds the slot lock, which orders the LSNs, and `payload`
-    /// is at most [`Record::MAX_PAYLOAD_LENGTH`] bytes long.
-    pub fn append(&self, kind: RecordKind, payload: &[u8], now: ClockReading) -> Lsn {
+    /// is at most [`Record::MAX_PAYLOAD_LENGTH`] bytes long. Its execution has lasted from `now` to `end_time`.
+    pub fn append(
+        &self,
+        kind: RecordKind,
+        payload: &[u8],
+        now: ClockReading,
+        end_time: ClockReading,
+    ) -> Lsn {
         let lsn = self.last_lsn() + 1;
         self.last_lsn.store(lsn, Relaxed);
         self.count_appended_bytes(lsn, Record::HEADER_LENGTH + payload.len());
-        let timestamp_ms = self.lease.compute_timestamp_ms(now);
+        let timestamp_ms = self.lease.compute_timestamp_ms(end_time);
         let header = RecordHeader { slot: self.slot, epoch: self.epoch, lsn, kind, timestamp_ms };
         self.appender.append(header, payload, now.monotonic);
         if self.status() == SlotStatus::Stalled {

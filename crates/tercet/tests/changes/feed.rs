@@ -256,3 +256,18 @@ fn deduplication_of_a_stream_appears_in_a_snapshot_and_as_changes() {
     feed.wait_for_text(r#""set_message_counts","recorded_count":1,"duplicate_count":1"#);
     feed.wait_for_text(r#""set_message_limits","duration_seconds":100,"max_count":7"#);
 }
+
+/// `--since` compares this time, and a promotion's margin covers only the commit.
+#[test]
+fn long_script_has_the_time_of_its_end() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    let mut feed = Tool::start_feed(&cluster, &[]);
+    let script = "redis.call('SET', KEYS[1], 'late') local start = redis.call('TIME') \
+        local deadline = os.clock() + 1.5 repeat until os.clock() > deadline return start[1] * 1000 + start[2] / 1000";
+    let start_ms = cluster.connect().call_until_success(["EVAL", script, "1", "key"]);
+    feed.wait_for_text("late");
+    let lines = parse_lines(&feed.read_output());
+    let time = humantime::parse_rfc3339(lines[0]["time"].as_str().unwrap()).unwrap();
+    let time_ms = time.duration_since(std::time::UNIX_EPOCH).unwrap().as_millis() as i64;
+    assert!(time_ms >= start_ms.as_integer().unwrap() + 1000, "{time_ms}, {start_ms:?}");
+}
