@@ -8,6 +8,7 @@ mod backup_reports;
 mod certificate;
 mod change_times;
 mod command;
+mod data_loss;
 mod delta;
 mod groups;
 mod import_lease;
@@ -32,6 +33,7 @@ pub use backup_reports::BackupReports;
 pub use certificate::*;
 pub use change_times::ChangeTimes;
 pub use command::*;
+pub use data_loss::DATA_LOSS_KEY;
 pub use delta::TopologyDelta;
 pub use import_lease::ImportLease;
 pub use read_replicas::{

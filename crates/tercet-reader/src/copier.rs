@@ -180,7 +180,7 @@ impl Copier {
                 let node = self.node;
                 let progress = self.get_progress(slot)?;
                 // An idle slot's last record can be of any age.
-                if std::mem::take(&mut progress.needs_verification) {
+                if !progress.may_be_replaced && std::mem::take(&mut progress.needs_verification) {
                     return Ok(());
                 }
                 // A complete slot's snapshot is left to the next round, or this one might never end.

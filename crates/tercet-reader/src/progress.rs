@@ -37,6 +37,8 @@ pub struct SlotProgress {
     pub read_epoch: Option<Epoch>,
     /// The record at `read_lsn` is to be read again, to compare its epoch.
     pub needs_verification: bool,
+    /// A data loss may have replaced that record, so it is a gap if it cannot be read.
+    pub may_be_replaced: bool,
     /// An upper bound of the LSNs acknowledged before the round started.
     pub target_lsn: Option<Lsn>,
     /// The distinct replicas that do not have the next record, the latest first.
@@ -79,6 +81,7 @@ impl SlotProgress {
             *self = Self::default();
             return Ok(Succession::Diverged);
         }
+        self.may_be_replaced = false;
         Ok(if is_repeated { Succession::Repeated } else { Succession::Next })
     }
 
@@ -91,12 +94,23 @@ impl SlotProgress {
     pub fn accept_archived_record(&mut self, record: &LogRecord) -> bool {
         let distance = self.read_lsn.and_then(|lsn| record.position.lsn.checked_sub(lsn));
         let Some(distance @ ..=1) = distance else { return false };
+        if distance == 1 && self.may_be_replaced && record.position.epoch != self.read_epoch {
+            return false;
+        }
         self.needs_verification = distance == 0;
         let is_next = matches!(self.check_record(record), Ok(Succession::Next));
         if is_next {
             self.advance_to(record.position);
         }
         is_next
+    }
+
+    /// Decides whether to read the last record again. `logged_epoch` is from [`Self::find_logged_epoch`].
+    pub fn plan_verification(&mut self, logged_epoch: Option<Epoch>, loss_epoch: Option<Epoch>) {
+        self.may_be_replaced = logged_epoch.is_none()
+            && self.read_epoch.zip(loss_epoch).is_some_and(|(read, loss)| read <= loss);
+        self.needs_verification =
+            self.may_be_replaced || self.needs_verification && logged_epoch.is_none();
     }
 
     /// Whether a later epoch's log ends before the last record that was read, which it must then have lost.
@@ -164,6 +178,7 @@ impl SlotProgress {
     pub fn discard_expired_position(&mut self) {
         if self.is_expired && self.is_next_record_missing_twice() {
             (self.read_lsn, self.read_epoch) = (None, None);
+            (self.needs_verification, self.may_be_replaced) = (false, false);
             self.clear_too_old_nodes();
         }
     }

@@ -277,6 +277,7 @@ impl Source {
         let mut requests: BTreeMap<(NodeId, bool), Slots> = BTreeMap::new();
         let mut tails_by_node: BTreeMap<NodeId, BTreeMap<Slot, Tail>> = BTreeMap::new();
         let (mut result, slow_nodes) = (AttemptResult::default(), self.slow_nodes.list_nodes());
+        let loss_epoch = topology.find_data_loss_epoch();
         let awaits_all = slots.values().any(SlotProgress::is_next_record_missing_twice);
         let mode = if awaits_all { ProbeMode::All } else { ProbeMode::Quorum };
         for (slot, probes) in self.probe_slots(&topology, pending, mode).await {
@@ -286,7 +287,7 @@ impl Source {
             if progress.has_diverged(&probes, end) {
                 *progress = SlotProgress::default();
             }
-            progress.needs_verification &= progress.find_logged_epoch(&probes, end).is_none();
+            progress.plan_verification(progress.find_logged_epoch(&probes, end), loss_epoch);
             let was_complete = progress.is_complete();
             // A later probe lowers the bound if the records that determined it were uncommitted
             // and have been truncated.

@@ -216,6 +216,7 @@ async fn register_disk(
     match &config.accept_data_loss {
         Some(name) if *name == disk.format_boot_name(recorded_mark) => {
             tracing::warn!("accepting data loss in this start");
+            replica_recovery::record_data_loss(controller).await;
             disk.accept_data_loss();
         }
         Some(name) => {

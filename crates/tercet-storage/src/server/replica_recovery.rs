@@ -1,8 +1,8 @@
-//! A starting node's part in the recovery of replica sets that the controllers have lost.
+//! A starting node's part in the recovery of replica sets that the controllers have lost, and of damaged zones.
 
 use std::sync::Arc;
 
-use tercet_cluster::{ControllerError, Topology};
+use tercet_cluster::{ControllerError, DATA_LOSS_KEY, Topology};
 use tercet_controller_client::ControllerClient;
 use tercet_engine::fs::LocalFileSystem;
 use tercet_log::NodeId;
@@ -41,6 +41,22 @@ pub(super) async fn wait_for_valid_topology(
         match controller.swap_metadata(key, revision, Some(inventory)).await {
             Ok(()) | Err(ControllerError::RevisionMismatch) => {}
             Err(error) => return Err(error.into()),
+        }
+    }
+}
+
+/// Tells the log's readers that they must verify their positions. A full store must not prevent the recovery.
+pub(super) async fn record_data_loss(controller: &ControllerClient) {
+    loop {
+        let topology = controller.read_topology().await;
+        let revision = topology.metadata.get(DATA_LOSS_KEY).map(|entry| entry.revision);
+        let value = Some(topology.encode_data_loss_epoch());
+        match controller.swap_metadata(DATA_LOSS_KEY.into(), revision, value).await {
+            Err(ControllerError::RevisionMismatch) => {}
+            Err(error) => {
+                return tracing::error!(%error, "cannot record the data loss; start all readers of the log over");
+            }
+            Ok(()) => return,
         }
     }
 }

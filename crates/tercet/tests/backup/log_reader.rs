@@ -13,7 +13,7 @@ use tercet_log::Slot;
 use tercet_net::NetworkConfig;
 use tercet_reader::{Batch, Follower, LogGap, Position, Source};
 use tercet_resp::hash_slot;
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Proxy, Role, expect_known_failure, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Proxy, Role, wait_until};
 use tokio::runtime::Runtime;
 use tokio::time::{Instant, timeout};
 
@@ -200,10 +200,7 @@ fn loss_of_a_delivered_record_is_a_gap_after_its_replacement_has_expired() {
     cluster.restart(cluster.find_nodes(Role::Compute)[0]);
     cluster.connect().call_until_success(["GET", "key"]);
     std::thread::sleep(Duration::from_secs(1));
-    expect_known_failure(match consumer.catch_up() {
-        Ok(()) => Err(format!("the reader goes on with {:?}", consumer.get_string("key"))),
-        Err(error) => error.downcast::<LogGap>().map(drop).map_err(|error| panic!("{error:#}")),
-    });
+    assert!(consumer.catch_up().unwrap_err().is::<LogGap>());
 }
 
 fn start_cluster_with_short_log() -> Cluster {
