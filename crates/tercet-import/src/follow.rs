@@ -209,7 +209,15 @@ impl Migration {
         loop {
             Shard::confirm_primaries(self.followers.iter().map(|follower| &follower.shard)).await?;
             let positions = self.check_quiet(quiet_start).await?;
-            let keys = self.sink.uncertain_keys.start_fetch();
+            let uncertain_keys = &self.sink.uncertain_keys;
+            for follower in &self.followers {
+                if uncertain_keys.has_deduplicated_streams()
+                    && !follower.has_kept_default_limits().await?
+                {
+                    uncertain_keys.add_deduplicated_streams();
+                }
+            }
+            let keys = uncertain_keys.start_fetch();
             if keys.is_empty() {
                 return Ok(positions);
             }

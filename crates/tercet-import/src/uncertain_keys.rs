@@ -1,7 +1,7 @@
 //! Keys whose value in Tercet may differ from the source's although every command was replayed. The
 //! cut-over copies them again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use parking_lot::{Mutex, MutexGuard};
@@ -29,6 +29,8 @@ pub struct UncertainKeys {
     unconfirmed_keys: UnconfirmedKeys,
     states: Mutex<BTreeMap<Vec<u8>, KeyState>>,
     pub expiring_hashes: Mutex<ExpiringHashes>,
+    /// The streams whose message IDs were replayed with the default `stream-idmp-*` settings.
+    deduplicated_streams: Mutex<BTreeSet<Vec<u8>>>,
 }
 
 /// Whether Tercet can compute another result than the source did from the same keys.
@@ -80,7 +82,8 @@ impl OverwriteDetector {
 
 impl UncertainKeys {
     pub fn new(unconfirmed_keys: UnconfirmedKeys) -> Self {
-        Self { unconfirmed_keys, states: Mutex::default(), expiring_hashes: Mutex::default() }
+        let (states, expiring_hashes, deduplicated_streams) = Default::default();
+        Self { unconfirmed_keys, states, expiring_hashes, deduplicated_streams }
     }
 
     fn lock_states(&self) -> MutexGuard<'_, BTreeMap<Vec<u8>, KeyState>> {
@@ -106,7 +109,33 @@ impl UncertainKeys {
             return false;
         }
         let is_uncertain = may_lack_key || has_uncertain_result(spec.name, arguments, source);
+        if !is_uncertain {
+            self.track_deduplicated_stream(spec.name, arguments);
+        }
         self.add_written_keys(spec, arguments, is_uncertain)
+    }
+
+    fn track_deduplicated_stream(&self, name: &str, arguments: &[&[u8]]) {
+        let key = match (name, arguments) {
+            ("xadd", [_, key, ..]) if has_message_id(arguments) => key,
+            ("rename" | "renamenx" | "copy", [_, source, target, ..])
+                if self.deduplicated_streams.lock().contains(*source) =>
+            {
+                target
+            }
+            _ => return,
+        };
+        self.deduplicated_streams.lock().insert(key.to_vec());
+    }
+
+    pub fn has_deduplicated_streams(&self) -> bool {
+        !self.deduplicated_streams.lock().is_empty()
+    }
+
+    /// Call if the source may have had other `stream-idmp-*` settings than at the connection.
+    pub fn add_deduplicated_streams(&self) {
+        let keys = std::mem::take(&mut *self.deduplicated_streams.lock());
+        self.lock_states().extend(keys.into_iter().map(|key| (key, KeyState::Pending)));
     }
 
     /// Adds the keys that a command writes, if it `is_uncertain` or has an uncertain key. Returns
@@ -253,6 +282,18 @@ mod tests {
             let source = SourceState { has_other_deduplication_limits, ..Default::default() };
             keys.record_command(&arguments, source);
         }
+        assert_eq!(keys.start_fetch(), [b"a", b"b"]);
+    }
+
+    #[test]
+    fn stream_with_message_ids_is_uncertain_after_a_change_of_settings() {
+        let keys = UncertainKeys::new(UnconfirmedKeys::default());
+        for command in ["XADD a IDMP shop 1 1-0 f v", "RENAME a b", "XADD c 1-0 f v", "COPY c d"] {
+            let arguments = Vec::from_iter(command.split(' ').map(str::as_bytes));
+            keys.record_command(&arguments, SourceState::default());
+        }
+        assert!(keys.start_fetch().is_empty());
+        keys.add_deduplicated_streams();
         assert_eq!(keys.start_fetch(), [b"a", b"b"]);
     }
 

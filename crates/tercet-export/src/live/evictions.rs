@@ -16,6 +16,11 @@ pub struct EvictionDetector {
 }
 
 impl EvictionDetector {
+    /// Whether a primary had evicted any key at the last check, possibly before the first.
+    pub fn has_seen_evictions(&self) -> bool {
+        self.evicted_counts.lock().values().any(|&count| count > 0)
+    }
+
     /// Describes a primary that can evict keys, or has done so since the previous call.
     pub async fn find_evicting_primary(&self, target: &Target) -> Result<Option<String>> {
         let slots = target.iter_shards().map(|shard| shard.get_first_slot());

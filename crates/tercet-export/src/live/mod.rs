@@ -132,6 +132,8 @@ impl Export<'_> {
         if needs_check {
             self.check_foreign_keys().await?;
         }
+        // The counters do not tell whether the evictions preceded the earlier run.
+        let may_lack_keys = claim.has_earlier_run(&run_keys) && self.evictions.has_seen_evictions();
         claim.acquire(run_keys).await?;
         // A whole export can have run since the first check.
         if needs_check && let Err(error) = self.check_foreign_keys().await {
@@ -139,7 +141,10 @@ impl Export<'_> {
             return Err(error);
         }
         self.writer.read_markers().await?;
-        if overwrites {
+        if may_lack_keys {
+            tracing::warn!("the target's evicted_keys is not 0; copying every slot again");
+        }
+        if overwrites || may_lack_keys {
             self.writer.set_markers((0..SLOT_COUNT).map(|slot| (slot, None))).await?;
         }
         Ok(())

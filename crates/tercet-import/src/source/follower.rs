@@ -1,7 +1,7 @@
 //! Replication of one source shard, across disconnections and failovers of the source.
 
 use std::io::{self, BufRead, Read};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -10,7 +10,7 @@ use tercet_data::stream::DeduplicationLimits;
 use tercet_loader::{Connection, Retry, Write, quote_bytes};
 use tercet_migration::rdb_input::check_database;
 use tercet_migration::replication::{Position, ReplicationStream};
-use tercet_migration::topology::{Shard, read_server_time_ms};
+use tercet_migration::topology::{Info, Shard, read_server_time_ms, read_text};
 use tercet_migration::upstream::{Upstream, monitor_upstream};
 use tercet_resp::{RequestParser, Value, encode_request, hash_slot};
 use tokio::runtime::Handle;
@@ -58,15 +58,42 @@ async fn has_default_deduplication_limits(connection: &mut Connection) -> Result
     Ok(is_default)
 }
 
+/// Changes with the primary's process, and with each `CONFIG SET`. `None` unless its limits are Tercet's.
+async fn read_settings_version(shard: &Shard) -> Result<Option<String>> {
+    let mut connection = shard.connect_to_primary().await?;
+    let info = Info::read(&mut connection).await?;
+    if info.parse_version("redis_version") < Some((8, 6)) {
+        return Ok(None);
+    }
+    let statistics = Info::new(read_text(&mut connection, &["INFO", "commandstats"]).await?);
+    let [set_calls, reset_calls] = ["cmdstat_config|set", "cmdstat_config|resetstat"]
+        .map(|name| statistics.find_field(name).unwrap_or_default());
+    let version = format!("{} {set_calls} {reset_calls}", info.get_field("run_id")?);
+    Ok(has_default_deduplication_limits(&mut connection).await?.then_some(version))
+}
+
 pub struct Follower {
     pub shard: Shard,
     sink: Arc<Sink>,
     progress: Mutex<Progress>,
+    /// From before the first connection.
+    settings_version: OnceLock<Option<String>>,
 }
 
 impl Follower {
     pub fn new(shard: Shard, sink: Arc<Sink>) -> Arc<Self> {
-        Arc::new(Self { shard, sink, progress: Mutex::default() })
+        Arc::new(Self {
+            shard,
+            sink,
+            progress: Mutex::default(),
+            settings_version: OnceLock::new(),
+        })
+    }
+
+    /// Whether the primary has had Tercet's `stream-idmp-*` settings throughout.
+    pub async fn has_kept_default_limits(&self) -> Result<bool> {
+        let version = read_settings_version(&self.shard).await?;
+        Ok(version.is_some() && self.settings_version.get() == Some(&version))
     }
 
     pub fn get_progress(&self) -> Progress {
@@ -120,6 +147,9 @@ impl Follower {
         let mut retry = Retry::default();
         loop {
             let attempt = async {
+                if self.settings_version.get().is_none() {
+                    _ = self.settings_version.set(read_settings_version(&self.shard).await?);
+                }
                 let Upstream { address, info, mut connection } =
                     Upstream::select(&self.shard).await?;
                 let primary_address = self.shard.get_primary_address();

@@ -265,3 +265,21 @@ fn eviction_ends_the_export_and_the_next_run_copies_the_key() {
     start_export(&mut cluster, &server).cut_over();
     assert_eq!(call_all(&mut target, &["GET session", "DBSIZE"]), ["1".into(), 1.into()]);
 }
+
+#[test]
+fn key_that_was_evicted_between_two_runs_is_copied_again() {
+    let (mut cluster, mut client, server, mut target) = start_both_sides(&[]);
+    call_all(&mut client, &["SET session 1 EX 9000"]);
+    let exporter = start_export(&mut cluster, &server);
+    exporter.send_signal(Signal::TERM);
+    exporter.assert_exit(1, "resumes if it is run again");
+    let commands = [
+        "CONFIG SET maxmemory-policy volatile-lru maxmemory-eviction-tenacity 100",
+        "CONFIG SET maxmemory 1",
+        "CONFIG SET maxmemory 0 maxmemory-policy noeviction",
+        "EXISTS session",
+    ];
+    assert_eq!(call_all(&mut target, &commands)[3], 0.into());
+    start_export(&mut cluster, &server).cut_over();
+    assert_eq!(call_all(&mut target, &["GET session"]), ["1".into()]);
+}

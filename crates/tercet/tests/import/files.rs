@@ -270,6 +270,23 @@ fn part_that_lacks_a_file_is_not_complete() {
 }
 
 #[test]
+fn part_that_lacks_the_file_of_a_scattered_shard_is_not_complete() {
+    let cluster = Cluster::builder().compute_nodes(1).start();
+    let keys = (1000..4000).map(|index| index.to_string());
+    let keys = keys.filter(|key| !tercet_resp::hash_slot(key.as_bytes()).is_multiple_of(3));
+    let entries = String::from_iter(keys.map(|key| format!("\0\x04{key}\x01v")));
+    let path = write_file(&cluster, "two-thirds.rdb", &[entries.as_bytes()]);
+    let mut import = cluster.build_command(&["import", "--rdb", &path, "--slots", "0-16383"]);
+    let output = import.output().unwrap();
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() || error.contains("a file is missing"), "{error}");
+    tercet_testkit::expect_known_failure(match output.status.success() {
+        true => Err("the part is complete without the keys of every third slot".to_owned()),
+        false => Ok(()),
+    });
+}
+
+#[test]
 fn part_is_refused_if_another_has_a_different_version_of_its_library() {
     let cluster = Cluster::builder().compute_nodes(2).start();
     // The keys are in the slots 3300, 7365 and 15495.
