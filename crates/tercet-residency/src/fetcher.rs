@@ -9,6 +9,8 @@
 //! answer suffices only if it may be the last copy: another replica lacks the key, and the third
 //! lacks it too, is down or does not answer.
 
+mod last_copy;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::time::Duration;
@@ -182,6 +184,9 @@ struct Fetch<T> {
     /// The unconfirmed answers, which differ from each other.
     answers: Vec<(Vec<Bytes>, Lsn)>,
     confirmation: Option<Confirmation>,
+    /// A replica that has answered `Behind`, and its commit LSN.
+    lagging_position: Option<(NodeId, Lsn)>,
+    comparison: Option<last_copy::Comparison>,
 }
 
 impl<T> Fetch<T> {
@@ -273,6 +278,8 @@ impl<T> Fetcher<T> {
             start_time: now,
             answers: Vec::new(),
             confirmation,
+            lagging_position: None,
+            comparison: None,
         };
         self.fetches.insert(fetch_id, fetch);
         let has_full_link = self.has_full_link(now, replicas, class);
@@ -295,15 +302,19 @@ impl<T> Fetcher<T> {
     }
 
     pub fn handle_response(&mut self, now: Time, node: NodeId, response: ReadResponse) {
-        let Some(link) = self.links.get_mut(&node) else { return };
-        let Some(mut request) = link.requests.remove(&response.request_id) else { return };
+        let request =
+            self.links.get_mut(&node).map(|link| link.requests.remove(&response.request_id));
+        let Some(mut request) = request.flatten() else { return };
         let fetch_id = request.fetch_id;
+        let is_comparison = self.is_comparison(fetch_id, response.request_id);
+        let link = self.links.get_mut(&node).expect("the link had the request");
         for item in response.items {
             let result = match item {
                 ReadItem::Effects { effects, .. } => {
                     request.chunks.push(effects);
                     continue;
                 }
+                item if is_comparison => return self.finish_comparison(now, request, item),
                 ReadItem::LargeKey { estimated_bytes, .. } => Fetched::Large { estimated_bytes },
                 ReadItem::SnapshotEnd { lsn, .. } => {
                     Fetched::Effects { chunks: request.chunks, lsn }
@@ -318,6 +329,12 @@ impl<T> Fetcher<T> {
                 }
                 ReadItem::Failed { error: ReadError::Disputed, .. } => {
                     return self.handle_refusal(now, node, fetch_id, Attempt::Disputed);
+                }
+                ReadItem::Failed { error: ReadError::Behind { commit_lsn }, .. } => {
+                    if let Some(fetch) = self.fetches.get_mut(&fetch_id) {
+                        fetch.lagging_position = Some((node, commit_lsn));
+                    }
+                    return self.handle_refusal(now, node, fetch_id, Attempt::Refused);
                 }
                 _ => return self.handle_refusal(now, node, fetch_id, Attempt::Refused),
             };
@@ -404,6 +421,12 @@ impl<T> Fetcher<T> {
     fn seek_confirmation(&mut self, now: Time, fetch_id: u64) {
         let fetch = &self.fetches[&fetch_id];
         let has_conflict = fetch.answers.len() > 1 || fetch.attempts.contains(&Attempt::Disputed);
+        if fetch.comparison.is_some() {
+            if has_conflict {
+                self.complete_fetch(fetch_id, Err(FetchError::Unavailable));
+            }
+            return;
+        }
         let may_be_last_copy = !has_conflict && fetch.attempts.contains(&Attempt::Refused);
         let has_all_responses = fetch.has_all_responses();
         let is_overloaded = fetch.replicas.iter().zip(fetch.attempts).any(|(node, attempt)| {
@@ -424,7 +447,7 @@ impl<T> Fetcher<T> {
         {
             return;
         }
-        let fetch = self.fetches.get_mut(&fetch_id).expect("the fetch is not complete");
+        let fetch = &self.fetches[&fetch_id];
         // A replica that has failed just now may have committed a record before the one that refused.
         let is_refusal_final = has_all_responses || now >= fetch.start_time + SILENCE_THRESHOLD;
         let result = if is_overloaded {
@@ -432,8 +455,7 @@ impl<T> Fetcher<T> {
         } else if has_conflict {
             Err(FetchError::Unavailable)
         } else if may_be_last_copy && is_refusal_final {
-            let (chunks, lsn) = fetch.answers.swap_remove(0);
-            Ok(Fetched::Effects { chunks, lsn })
+            return self.start_comparison(now, fetch_id);
         } else {
             return;
         };
@@ -450,6 +472,13 @@ impl<T> Fetcher<T> {
 
     fn retry_fetch(&mut self, now: Time, fetch_id: u64) {
         let fetch = self.fetches.get_mut(&fetch_id).expect("stale timers are removed");
+        match fetch.comparison.as_ref().map(|comparison| comparison.deadline) {
+            Some(deadline) if now < deadline => {
+                return self.timers.push(Reverse((deadline, fetch_id)));
+            }
+            Some(_) => return self.accept_last_copy(fetch_id),
+            None => {}
+        }
         let age = now.duration_since(fetch.start_time);
         if age >= FETCH_TIMEOUT {
             return self.complete_fetch(fetch_id, Err(FetchError::Unavailable));
@@ -839,6 +868,52 @@ mod tests {
             let get_error = |index, _| (index == 1).then_some(error);
             let (_, result) = fetch_with_errors(["b", "a", ""], confirmation, get_error);
             assert!(result.is_err(), "{error:?}: {result:?}");
+        }
+    }
+
+    /// Replica 0 has "new" at LSN 9, replica 1 lags at LSN 5, and replica 2 is down. `old_values` are their
+    /// answers at LSN 5, or "" for none.
+    fn fetch_last_copy(old_values: [&str; 2]) -> Result<Fetched, FetchError> {
+        let (mut fetcher, mut operation, mut now) =
+            (Fetcher::default(), create_operation(), Time(0));
+        REPLICAS[..2].iter().for_each(|&node| fetcher.handle_connected(node, Default::default()));
+        let ReadOperation::Fetch { target, .. } = &mut operation else { unreachable!() };
+        target.min_lsn = 9;
+        let confirmation = Some(Confirmation { is_down: [false, false, true] });
+        fetcher.start_fetch(now, REPLICAS, ReadClass::Demand, operation, confirmation, ());
+        loop {
+            let request = match fetcher.poll_output() {
+                Some(FetcherOutput::Complete((), result)) => return result,
+                Some(FetcherOutput::Send(request)) => request,
+                _ => {
+                    now = fetcher.next_timeout().unwrap();
+                    fetcher.handle_timeout(now);
+                    continue;
+                }
+            };
+            let ReadOperation::Fetch { target, .. } = request.operation else { unreachable!() };
+            let (slot, lsn, index) = (0, target.min_lsn, request.storage_node.0 as usize);
+            let items = match (lsn, if lsn == 9 { "new" } else { old_values[index] }) {
+                (_, "") => continue,
+                (9, _) if index == 1 => {
+                    vec![ReadItem::Failed { slot, error: ReadError::Behind { commit_lsn: 5 } }]
+                }
+                (_, value) => vec![
+                    ReadItem::Effects { slot, effects: encode_string(value) },
+                    ReadItem::SnapshotEnd { slot, lsn, history: Default::default() },
+                ],
+            };
+            let response = ReadResponse::new(request.request_id, items, true);
+            fetcher.handle_response(now, request.storage_node, response);
+        }
+    }
+
+    #[test]
+    fn last_copy_is_not_used_if_it_differs_from_a_lagging_replica() {
+        assert_eq!(fetch_last_copy(["new", "old"]), Err(FetchError::Unavailable));
+        let expected = Ok(Fetched::Effects { chunks: vec![encode_string("new")], lsn: 9 });
+        for old_values in [["new", "new"], ["old", "old"], ["old", ""], ["", "old"]] {
+            assert_eq!(fetch_last_copy(old_values), expected, "{old_values:?}");
         }
     }
 
