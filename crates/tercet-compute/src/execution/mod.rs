@@ -41,6 +41,7 @@ use crate::worker::Worker;
 
 /// Effects of this length describe at most a few thousand changes.
 const MAX_UNDONE_BYTES: usize = 64 << 10;
+const TIED_CLOCKS_ERROR: &str = "the clocks of two zones differ and the third is down, so a write with a relative TTL was not applied";
 /// The memory of a message without its contents, or of a typical keyspace event.
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
 /// A read of this cost ends while a writer still spins for its slot.
@@ -543,6 +544,13 @@ impl Execution {
                 format!("The clock of slot {} jumped while the write set a TTL", locked.slot);
             self.roll_back();
             return Err(CommandError::UnknownOutcome(message.into()));
+        }
+        if self.has_relative_deadline
+            && self.clock_offset.is_some_and(ClockOffset::is_disputed)
+            && self.has_written()
+        {
+            self.roll_back();
+            return Err(TIED_CLOCKS_ERROR.into());
         }
         Ok(self.log_changes())
     }

@@ -79,10 +79,19 @@ fn fast_zone_lengthens_no_deadline_while_another_zone_is_down() {
     clock.set_offsets(2 * HOUR_MS, 0);
     cluster.restart(cluster.find_nodes(Role::Compute)[0]);
     let mut client = cluster.connect();
-    client.call_until_success(["SET", "lock", "value", "EX", "5"]);
-    clock.set_offsets(0, 0);
+    let reply = client.call_until_success(["SET", "lock", "value", "EX", "5"]);
+    let error =
+        reply.as_error().inspect(|error| assert!(error.contains("relative TTL"), "{error}"));
     let ttl = client.call_until_success(["TTL", "lock"]).as_integer().unwrap();
-    tercet_testkit::expect_known_failure(if ttl <= 5 { Ok(()) } else { Err(format!("TTL {ttl}")) });
+    assert!(if error.is_some() { ttl == -2 } else { ttl <= 5 }, "TTL {ttl} after {reply:?}");
+    assert_eq!(client.call_until_success(["INCR", "counter"]), 1.into());
+    clock.set_offsets(0, 0);
+    wait_until("the clocks agree", TIMEOUT, || {
+        client.call_until_success(["SET", "lock", "value", "EX", "500"]).as_error().is_none()
+    });
+    let ttl = client.call_until_success(["TTL", "lock"]).as_integer().unwrap();
+    assert!((1..=501).contains(&ttl), "TTL {ttl}");
+    tercet_testkit::expect_known_failure(error.map_or(Ok(()), |error| Err(error.into())));
 }
 
 #[test]
