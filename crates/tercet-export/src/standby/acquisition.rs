@@ -78,13 +78,14 @@ pub async fn acquire_target(
                 Some(format!("it is a standby of cluster {other}; {OVERWRITE_ADVICE}"))
             }
             Some((role, None)) if !role.refuses_writes() => {
-                let name = format_reader_name(cluster_id, slots);
                 // The previous run has ended before the promotion, as when the source's region was lost.
-                if role.state == StandbyState::Promoted(Some(source.cluster_id))
-                    && list_reader_names(&topology, cluster_id).contains(&name)
-                {
+                // Its name can have expired since.
+                if role.state == StandbyState::Promoted(Some(source.cluster_id)) {
                     Relay { source, target: &create_target(role) }.record_promotion().await?;
-                    NamedPosition::remove_name(&source.controller, &name).await?;
+                    let name = format_reader_name(cluster_id, slots);
+                    if list_reader_names(&topology, cluster_id).contains(&name) {
+                        NamedPosition::remove_name(&source.controller, &name).await?;
+                    }
                 }
                 Some(format!("it has been promoted; {OVERWRITE_ADVICE}"))
             }

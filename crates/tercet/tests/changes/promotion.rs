@@ -78,6 +78,26 @@ fn returning_source_is_demoted_and_overwrites_nothing() {
     assert_eq!(standby.connect().call_until_success(["GET", "key"]), "value".into());
 }
 
+/// Only an exporter can tell the source, and none runs at first.
+#[test]
+fn source_refuses_writes_after_an_unplanned_promotion() {
+    let [source, standby] = start_two_clusters();
+    start_export(&source, &standby, &[]).stop();
+    standby.run_command(&["promote", "--abandon-source"]);
+    let reply = source.connect().call_until_success(["SET", "key", "lost"]);
+
+    // A name also expires after a day.
+    let status = source.run_command(&["status"]);
+    let name = status.split_whitespace().find(|word| word.starts_with("standby-")).unwrap();
+    source.run_command(&["remove-reader", name]);
+    assert_export_fails(&source, &standby, &[], "it has been promoted");
+    wait_for_write_refusal(&source);
+    tercet_testkit::expect_known_failure(match reply.as_error() {
+        None => Err("the source has accepted a write before an exporter ran".to_owned()),
+        Some(_) => Ok(()),
+    });
+}
+
 #[test]
 fn source_is_demoted_before_an_upgrade_is_finalized() {
     let clusters = start_two_clusters();
