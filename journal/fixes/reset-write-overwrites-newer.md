@@ -10,4 +10,5 @@
 - **Cost.** One hash and one store for each written key. An unacknowledged write is also discarded where the order does not matter, as for INCR.
 - **Rejected.** The same rule after an orderly close, which looks like a half-close: any other writer of a slot would cut the pipeline of a client that
   awaits its replies. Such a write still executes after a wait of under 150 ms, which [the guarantees](../../docs/guarantees.md) allow.
+  By key, the rule would still discard the INCR of a shared counter from each client that sends and closes, which Redis executes. `write_of_a_closed_connection_does_not_overwrite_a_newer_one` is expected to fail.
 - **Test.** `disconnection::write_of_a_reset_connection_does_not_overwrite_a_newer_one`.

@@ -13,5 +13,6 @@
   replies became 6 errors, and clients that await their reads had none.
 - **Not fixed.** If the application sends the same read again before the retry, that one is taken for it. Failing every such read behind a write would also
   fail each sequential client that reads, writes and reads. A retry after over 1 s is missed too, and so is one that `scaleReads` sends to another connection.
+  A longer wait would stall each write behind a read that is never repeated. `late_retry_of_a_read_sees_no_later_write` is expected to fail.
 - **So version 5 now gets no such redirect**, and the code for its UNKNOWNOUTCOME is deleted.
 - **Tests.** `map_reload::write_in_flight_waits_for_the_retry_of_a_read_on_a_new_connection`, `read_of_ioredis_5_is_not_redirected_to_the_same_node`.

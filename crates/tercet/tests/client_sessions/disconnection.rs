@@ -188,6 +188,28 @@ fn write_of_a_reset_connection_does_not_overwrite_a_newer_one() {
 }
 
 #[test]
+fn write_of_a_closed_connection_does_not_overwrite_a_newer_one() {
+    let testbed = start_with_distant_zones();
+    let cluster = &testbed.cluster;
+    let (mut writer, mut observer) = (cluster.connect(), Client::connect_to_first(cluster));
+    let is_overwritten = |_| {
+        let mut client = Client::connect_to_first(cluster);
+        let client_id = client.call("CLIENT ID\nPUBLISH channel message\nSET k abandoned");
+        client.0.close_output().unwrap();
+        writer.call_until_success(["SET", "k", "current"]);
+        wait_for_close(&mut observer, client_id.as_integer().unwrap());
+        writer.call_until_success(["GET", "k"]).as_str() != Some("current")
+    };
+    // The newer write must arrive during the wait of the PUBLISH.
+    let start = Instant::now();
+    let mut attempts = (0..).take_while(|_: &u32| start.elapsed() < DEFAULT_TIMEOUT);
+    tercet_testkit::expect_known_failure(match attempts.any(is_overwritten) {
+        true => Err("the abandoned write has overwritten a newer one".to_owned()),
+        false => Ok(()),
+    });
+}
+
+#[test]
 fn owner_discards_a_forwarded_write_that_arrives_long_after_its_client_has_closed() {
     let mut cluster = Cluster::builder().compute_nodes(2).start();
     let proxy = BusProxy::start(&mut cluster, Duration::ZERO);

@@ -212,6 +212,23 @@ fn write_in_flight_waits_for_the_retry_of_a_read_on_a_new_connection() {
 }
 
 #[test]
+fn late_retry_of_a_read_sees_no_later_write() {
+    let cluster = Cluster::start();
+    let address = &cluster.node(cluster.find_owner(HEALTHY_KEY)).address;
+    let connect = || Client::connect(address).set_library("ioredis", "6.2.0");
+    let mut client = connect();
+    client.assert_replies("SET a 1", "+OK");
+    pause_owner(&cluster);
+    client.assert_replies("GET a", "-MOVED...");
+    // It waits for the retry, but only for 1 s.
+    client.assert_replies("INCR a", "2");
+    tercet_testkit::expect_known_failure(match connect().call("GET a").as_str() {
+        Some("2") => Err("the retry has seen the later INCR".to_owned()),
+        _ => Ok(()),
+    });
+}
+
+#[test]
 fn unnamed_client_is_not_sent_to_a_replica_endpoint_in_a_short_loop() {
     let cluster = Cluster::start();
     let redirect = format!("-MOVED 3300 {}", cluster.node(cluster.find_owner(FAILED_KEY)).address);
