@@ -70,6 +70,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [Loading that nothing waits for](cold-load-scheduler.md)
 - [One lifecycle for owned and followed tables](cold-slot-lifecycle.md)
 - [Successors that hold the hot set](hot-successors.md)
+- [Hot keys are stored contiguously](hot-copies.md)
 - [What following costs, and stable lists of hot keys](successor-cost.md)
 - [Late requests after a warm takeover, and how long moves and claims wait](warm-moves.md)
 - [Staying warm through a return, and recovering from a second failure](warm-returns.md)

@@ -34,6 +34,8 @@ pub struct EngineConfig {
     pub reserved_bytes: u64,
     /// The engine treats the disk as having at most this capacity, the reserve included.
     pub max_disk_usage_bytes: u64,
+    /// Slots also get a hot copy if it saves no time, which lets small tests exercise them.
+    pub copies_all_hot_keys: bool,
 }
 
 impl Default for EngineConfig {
@@ -53,6 +55,7 @@ impl Default for EngineConfig {
             compaction_step_bytes: 128 * MIB,
             reserved_bytes: 256 * MIB,
             max_disk_usage_bytes: u64::MAX,
+            copies_all_hot_keys: false,
         }
     }
 }
@@ -74,6 +77,7 @@ impl EngineConfig {
             scan_read_bytes: 4 << 10,
             compaction_step_bytes: 8 * KIB,
             reserved_bytes: 256 * KIB,
+            copies_all_hot_keys: true,
             ..Self::default()
         }
     }

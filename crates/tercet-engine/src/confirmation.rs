@@ -9,7 +9,7 @@ use tercet_log::{HashRange, Lsn, Slot};
 
 use crate::engine::Engine;
 use crate::fs::FileSystem;
-use crate::read::{ScanRequest, ScanSnapshot, SlotSnapshot};
+use crate::read::{ScanSnapshot, SlotSnapshot};
 use crate::run::Section;
 
 /// Slots are compared once their unconfirmed sections have this fraction of their size.
@@ -124,13 +124,6 @@ impl<F: FileSystem> Engine<F> {
     /// See [`UnconfirmedSlot::is_pending`].
     pub fn is_slot_pending(&self, slot: Slot) -> bool {
         matches!(self.shared.slots.lock_sections(slot).confirmation, Confirmation::Pending(_))
-    }
-
-    /// Predicts whether a snapshot for `request` will be confirmed.
-    pub fn is_confirmation_expected(&self, request: &ScanRequest<'_>) -> bool {
-        let (data, lsn) = (self.shared.slots.lock_sections(request.slot), request.commit_lsn);
-        data.confirmation.covers_lsn(lsn)
-            && find_confirmed_lsn(data.sections(), request.selection.key_range()) <= lsn
     }
 
     /// Whether a read of `snapshot` needs no second replica. `confirmed_lsn` is that of its sections.

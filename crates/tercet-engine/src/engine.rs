@@ -11,6 +11,7 @@ use crate::catalog::Catalog;
 use crate::config::EngineConfig;
 use crate::error::{EngineError, Result};
 use crate::fs::{FileSystem, PAGE_SIZE};
+use crate::hot::HotFiles;
 use crate::log_writer::LogWriter;
 use crate::pacer::Pacer;
 use crate::read::WalIndex;
@@ -66,6 +67,7 @@ pub(crate) struct Shared<F: FileSystem> {
     pub peak_memtable_factor: SharedU64,
     pub wal_index: WalIndex,
     pub record_files: RecordFiles,
+    pub hot_files: HotFiles<F>,
     /// The input of [`Engine::run_index_step`].
     pub fenced_slots: Mutex<BTreeSet<Slot>>,
     pub is_flush_requested: AtomicBool,
@@ -217,12 +219,14 @@ impl<F: FileSystem> Engine<F> {
             memtable_bytes: self.get_memtable_bytes(),
             wal_bytes: self.shared.get_wal_bytes(),
             run_bytes: counters.run_bytes.get(),
+            hot_copy_bytes: counters.hot_copy_bytes.get(),
             index_bytes: counters.index_bytes.get(),
             run_file_count: counters.run_file_count.get(),
             appended_bytes_total: counters.appended_bytes.get(),
             wal_written_bytes_total: counters.wal_written_bytes.get(),
             run_written_bytes_total: counters.run_written_bytes.get(),
             run_read_bytes_total: counters.run_read_bytes.get(),
+            hot_copy_read_count: counters.hot_copy_read_count.get(),
             flush_count: counters.flush_count.get(),
             merge_count: counters.merge_count.get(),
             checkpoint_count: counters.checkpoint_count.get(),

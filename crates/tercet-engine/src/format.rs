@@ -52,10 +52,12 @@ pub(crate) enum FileKind {
     Run,
     State,
     Record,
+    HotCopy,
 }
 
 impl FileKind {
-    pub(crate) const ALL: [Self; 4] = [Self::Segment, Self::Run, Self::State, Self::Record];
+    pub(crate) const ALL: [Self; 5] =
+        [Self::Segment, Self::Run, Self::State, Self::Record, Self::HotCopy];
 
     fn prefix(self) -> &'static str {
         match self {
@@ -63,6 +65,7 @@ impl FileKind {
             Self::Run => "run-",
             Self::State => "slots-",
             Self::Record => "record-",
+            Self::HotCopy => "hot-",
         }
     }
 

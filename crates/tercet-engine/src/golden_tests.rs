@@ -6,6 +6,7 @@ use tercet_log::durable::Obligation;
 
 use crate::FORMAT_VERSION;
 use crate::catalog::{Manifest, StoredSlot};
+use crate::hot::StoredCopy;
 use crate::run::{BlockHandle, SectionContents, SectionHeader};
 use crate::selection::IndexKey;
 use crate::wal::EntryHeader;
@@ -19,6 +20,7 @@ fn golden_engine_files() {
         .add_stored::<Option<(Slot, Obligation)>>("witness entry")
         .add_stored::<(BlockHandle, Vec<(SectionHeader, SectionContents)>)>("run directory")
         .add_stored::<IndexKey>("index key of format 1")
+        .add_stored::<StoredCopy>("index of a hot copy")
         .add_bytes("format version", &FORMAT_VERSION.to_le_bytes())
         .check_file("engine-files");
 }

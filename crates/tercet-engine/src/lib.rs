@@ -22,6 +22,7 @@ mod format;
 pub mod fs;
 #[cfg(test)]
 mod golden_tests;
+mod hot;
 mod log_writer;
 mod memtable;
 mod merge;
@@ -48,6 +49,7 @@ pub use confirmation::{ComparedState, UnconfirmedSlot};
 pub use engine::Engine;
 pub use error::{EngineError, Result};
 pub use format::{FORMAT_VERSION, is_engine_file};
+pub use hot::{HotCopyBatch, HotCopyPlan, HotKeyLists};
 pub use log_writer::LogWriter;
 pub use pacer::Pacer;
 pub use read::{Fetch, LogFollower, ScanRequest, ScanSnapshot, Scanner};

@@ -1,16 +1,20 @@
 //! The in-memory state of each slot.
 
 use std::ops::BitXor;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tercet_log::Lsn;
 use tercet_log::durable::{LogState, LogWrite};
+use tercet_log::message::KeyDigest;
 
 use crate::confirmation::Confirmation;
 use crate::format::read_u64;
 use crate::fs::FileSystem;
+use crate::hot::HotCopy;
 use crate::memtable::Memtable;
 use crate::run::Section;
+use crate::selection::Selection;
 use crate::wal::Reset;
 use crate::write_queue::{GROUP_SIZE, QueuedWrite, WriteQueue, is_deferrable};
 
@@ -91,6 +95,8 @@ pub struct SlotData<F: FileSystem> {
     pub memtable: Memtable,
     /// Oldest first, with disjoint LSN ranges.
     sections: Vec<Section<F>>,
+    /// Of this generation. None of its entries is later than the last section.
+    pub hot_copy: Option<Arc<HotCopy<F>>>,
     /// The XOR of the checksums of `sections`. It is never recomputed, which would hide damage.
     section_checksum: u64,
     /// A section is unreadable.
@@ -106,6 +112,7 @@ impl<F: FileSystem> SlotData<F> {
             state: SlotState::default(),
             memtable: Memtable::new(0),
             sections: Vec::new(),
+            hot_copy: None,
             section_checksum: 0,
             is_corrupt: false,
             has_invalid_effects: false,
@@ -115,6 +122,15 @@ impl<F: FileSystem> SlotData<F> {
 
     pub fn sections(&self) -> &[Section<F>] {
         &self.sections
+    }
+
+    /// See [`HotCopy::select_sections`]. The digest is that of the key in the first section.
+    pub fn select_hot_sections(
+        &self,
+        selection: Selection<'_>,
+    ) -> Option<(KeyDigest, Vec<Section<F>>)> {
+        let Selection::Range(range) = selection else { return None };
+        self.hot_copy.as_ref()?.select_sections(&self.sections, range)
     }
 
     #[cfg(test)]
@@ -162,6 +178,7 @@ impl<F: FileSystem> SlotData<F> {
         self.memtable = Memtable::new(reset.lsn);
         self.sections.drain(..).for_each(|section| section.mark_dead());
         self.section_checksum = 0;
+        self.hot_copy = None;
         self.is_corrupt = false;
         self.has_invalid_effects = false;
         self.confirmation = Confirmation::new(reset.lsn);

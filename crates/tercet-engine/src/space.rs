@@ -2,7 +2,8 @@
 //!
 //! Unflushed records count as used, because a flush writes them again. Of the rest, an eighth of
 //! the reserve is for the WAL and the metadata alone. Compaction always has room to copy the largest
-//! slot or file, since that is how deleted data is freed.
+//! slot or file, since that is how deleted data is freed. Hot copies count as free, because they are
+//! removed long before their space is needed.
 
 use std::sync::atomic::Ordering;
 
@@ -44,6 +45,7 @@ impl<F: FileSystem> Engine<F> {
         let Shared { fs, config, counters, .. } = &*self.shared;
         let step_output_bytes = counters.step_output_bytes.get();
         let physical_bytes = fs.get_available_bytes().context("stat", "the data directory")?;
+        let physical_bytes = physical_bytes.saturating_add(counters.hot_copy_bytes.get());
         let used_bytes = self.shared.get_wal_bytes()
             + counters.run_bytes.get()
             + counters.incoming_snapshot_bytes.get();

@@ -6,6 +6,7 @@ pub struct EngineStatistics {
     pub memtable_bytes: u64,
     pub wal_bytes: u64,
     pub run_bytes: u64,
+    pub hot_copy_bytes: u64,
     /// The memory of the runs' directories and indexes.
     pub index_bytes: u64,
     pub run_file_count: u64,
@@ -13,6 +14,7 @@ pub struct EngineStatistics {
     pub wal_written_bytes_total: u64,
     pub run_written_bytes_total: u64,
     pub run_read_bytes_total: u64,
+    pub hot_copy_read_count: u64,
     pub flush_count: u64,
     pub merge_count: u64,
     pub checkpoint_count: u64,
@@ -54,6 +56,7 @@ pub(crate) struct Counters {
     /// An exponential moving average of the size of WAL batches.
     pub mean_batch_bytes: SharedU64,
     pub run_bytes: SharedU64,
+    pub hot_copy_bytes: SharedU64,
     /// `run_bytes` without the estimated garbage.
     pub live_bytes: SharedU64,
     pub index_bytes: SharedU64,
@@ -71,6 +74,7 @@ pub(crate) struct Counters {
     /// The record files that `appended_bytes` does not include yet.
     pub uncommitted_file_bytes: SharedU64,
     pub witness_log_bytes: SharedU64,
+    pub hot_copy_read_count: SharedU64,
     pub flush_count: SharedU64,
     /// Includes the requested flushes that had nothing to write.
     pub flush_attempt_count: SharedU64,

@@ -34,11 +34,6 @@ const DRAIN_SAMPLE_COUNT: u32 = 1;
 /// Loading pauses this often, because a base from a time of overload would allow too much.
 const PROBE_INTERVAL: Duration = Duration::from_secs(3);
 const PROBE_SAMPLE_COUNT: u32 = 3;
-/// The read of one key counts as this many bytes beside its own, since disks also limit operations.
-const KEY_READ_BYTES: usize = 16 << 10;
-/// One grant of key reads takes the rate of about this time.
-const KEY_BATCH_DURATION: Duration = Duration::from_millis(20);
-const MAX_KEY_BATCH_LENGTH: usize = 64;
 
 /// Loads start, and get the rate, in this order. Large keys come first, because only they cannot
 /// be served cold. Hot keys precede the scans, which load what is rarely used.
@@ -152,33 +147,16 @@ impl Pacer {
 
     /// Grants one response, or returns the time after which to ask again.
     pub fn try_grant(&mut self, now: Time, priority: Priority) -> Result<(), Duration> {
-        self.check_delay(now, priority)?;
-        self.adjust_buckets(now, priority, READ_RESPONSE_BYTES, 0);
-        Ok(())
-    }
-
-    /// Grants the reads of a number of keys, or returns the time after which to ask again. The
-    /// bytes that they return must be settled too.
-    pub fn try_grant_key_reads(
-        &mut self,
-        now: Time,
-        priority: Priority,
-    ) -> Result<usize, Duration> {
-        self.check_delay(now, priority)?;
-        let rate = self.limit.rate.min(self.background_limit.rate).min(self.background.rate);
-        let batch_bytes = rate * KEY_BATCH_DURATION.as_secs_f64();
-        let key_count = (batch_bytes as usize / KEY_READ_BYTES).clamp(1, MAX_KEY_BATCH_LENGTH);
-        self.settle_grants(now, priority, 0, key_count * KEY_READ_BYTES);
-        Ok(key_count)
-    }
-
-    fn check_delay(&self, now: Time, priority: Priority) -> Result<(), Duration> {
         let mut delay = self.limit.compute_delay(now, priority);
         if priority != Priority::DemandedKey {
             delay = delay.max(self.background.compute_delay(now, priority));
             delay = delay.max(self.background_limit.compute_delay(now, priority));
         }
-        if delay.is_zero() { Ok(()) } else { Err(delay) }
+        if !delay.is_zero() {
+            return Err(delay);
+        }
+        self.adjust_buckets(now, priority, READ_RESPONSE_BYTES, 0);
+        Ok(())
     }
 
     /// Records that `grant_count` grants have ended, with `received_bytes` in all.

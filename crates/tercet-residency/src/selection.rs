@@ -129,6 +129,14 @@ impl HotKeySelection {
         self.prefixes.as_deref().unwrap_or(&self.list.hash_prefixes)
     }
 
+    /// The approximate size of the listed key with `prefix`, and whether it counts as small.
+    pub fn estimate_key_bytes(&self, prefix: u32) -> (u32, bool) {
+        let index = self.list.hash_prefixes.binary_search(&prefix).ok();
+        let size_class =
+            index.and_then(|index| self.list.size_classes.get(index)).map_or(0, |&class| class);
+        ((f64::from(size_class) / CLASSES_PER_DOUBLING).exp2() as u32, size_class <= SMALL_CLASS)
+    }
+
     pub fn count_keys(&self) -> usize {
         self.get_prefixes().len()
     }

@@ -46,6 +46,7 @@ define_statistics!(
     warm_claims,
     published_hot_key_lists,
     hot_key_reads,
+    hot_copy_updates,
     claims_with_hot_keys,
     partly_resident_writes,
     demanded_keys,

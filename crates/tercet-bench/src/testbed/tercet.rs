@@ -33,6 +33,8 @@ const IDLE_STORAGE_TIMEOUT: Duration = Duration::from_mins(1);
 const IDLE_STORAGE_INTERVAL: Duration = Duration::from_millis(1200);
 /// Longer than a successor takes to learn of a hot key.
 const WARM_SUCCESSOR_INTERVAL: Duration = Duration::from_secs(12);
+/// Storage nodes leave this share of the hot keys to their next periodic update.
+const MAX_UNCOPIED_SHARE: f64 = 0.05;
 
 pub struct TercetConfig<'a> {
     pub builder: ClusterBuilder,
@@ -261,7 +263,8 @@ impl TercetCluster {
         eprintln!("tercet: waited {:.1?} for compaction", start_time.elapsed());
     }
 
-    /// Waits until each slot's successor holds the large and hot keys that fit, and returns how long it took.
+    /// Waits until each slot's successor holds the large and hot keys that fit, and storage has copied
+    /// the hot keys. Returns how long it took.
     pub fn wait_for_successors(&self) -> anyhow::Result<Duration> {
         let start_time = Instant::now();
         let mut last_cold_time = start_time;
@@ -275,6 +278,13 @@ impl TercetCluster {
                     read_metric(node, "tercet_compute_excess_large_keys")?.unwrap_or(0.0);
                 cold_key_count +=
                     read_metric(node, "tercet_compute_missing_hot_keys")?.unwrap_or(0.0);
+            }
+            let [uncopied_count, copyable_count] = ["uncopied", "copyable"].map(|adjective| {
+                let name = format!("tercet_storage_{adjective}_hot_keys");
+                sum_metric(self.get_nodes(), Role::Storage, &name).unwrap_or(0.0)
+            });
+            if uncopied_count > copyable_count * MAX_UNCOPIED_SHARE {
+                cold_key_count += uncopied_count;
             }
             if cold_key_count > 0.0 {
                 ensure!(

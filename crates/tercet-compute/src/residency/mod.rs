@@ -34,7 +34,7 @@ use tercet_log::{NodeId, SLOT_COUNT, Slot, SlotRange};
 use tercet_net::Network;
 use tercet_net::threads::spawn_runtime;
 use tercet_residency::{
-    Host, LatencySample, Load, LoadStatus, MemoryStatus, Outcome, Pacer, Priority, SchedulerConfig,
+    Host, LatencySample, Load, LoadStatus, MemoryStatus, Outcome, Pacer, SchedulerConfig,
     StreamRequest,
 };
 use tokio::runtime::{Builder, Handle};
@@ -321,10 +321,6 @@ impl Host for ResidencyManager {
 
     fn get_read_target(&self, slot: Slot) -> Option<ReadTarget> {
         self.logs[usize::from(slot)].read().as_deref().map(make_read_target)
-    }
-
-    async fn acquire_key_reads(&self, priority: Priority) -> usize {
-        self.reader.acquire_key_reads(priority).await
     }
 
     fn read_access_time_ms(&self, slot: Slot) -> u64 {

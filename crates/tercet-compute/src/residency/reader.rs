@@ -97,17 +97,6 @@ impl StorageReader {
         self.network.connect(&node.address, service).await
     }
 
-    /// Waits until the pacer grants reads of single keys, and returns their number.
-    pub async fn acquire_key_reads(&self, priority: Priority) -> usize {
-        loop {
-            let result = self.pacer.lock().try_grant_key_reads(read_time(), priority);
-            match result {
-                Ok(key_count) => return key_count,
-                Err(delay) => sleep(delay).await,
-            }
-        }
-    }
-
     /// A stream that a command waits for. Each further `attempt` tries the next replica.
     pub async fn open_demand_stream(
         self: &Arc<Self>,
@@ -139,7 +128,6 @@ impl StorageReader {
                 operation,
                 ReadOperation::ReadLog { .. } | ReadOperation::FollowLog { .. }
             );
-        let has_key_grant = matches!(operation, ReadOperation::ScanRanges { .. });
         let pop_idle = || self.idle_connections.lock().get_mut(&storage_node)?.pop();
         let connection = match (!is_paced).then(pop_idle).flatten() {
             Some(connection) => connection,
@@ -155,7 +143,6 @@ impl StorageReader {
             storage_node,
             class,
             restartable_slot: may_restart.then_some(slot),
-            has_key_grant,
             grants: is_paced.then_some((0, Priority::DemandedKey)),
             idle_timeout,
             items: Vec::new().into_iter(),
@@ -176,8 +163,6 @@ pub struct ReadStream {
     restartable_slot: Option<Slot>,
     /// For a paced stream, the responses granted and not received, and their priority.
     grants: Option<(u16, Priority)>,
-    /// The pacer has granted the whole request, and is told the size of its responses.
-    has_key_grant: bool,
     idle_timeout: Duration,
     items: std::vec::IntoIter<ReadItem>,
     is_complete: bool,
@@ -251,20 +236,14 @@ impl ReadStream {
             connection.receive::<ReadResponse>().await
         };
         let response = timeout(self.idle_timeout, exchange).await??;
-        if self.grants.is_some() || self.has_key_grant {
+        if let Some((held_count, priority)) = &mut self.grants {
             let measure = |item: &ReadItem| match item {
                 ReadItem::Effects { effects, .. } => effects.len(),
                 _ => 0,
             };
             let byte_count = response.items.iter().map(measure).sum();
-            let (grant_count, priority) = match &mut self.grants {
-                Some((held_count, priority)) => {
-                    *held_count -= 1;
-                    (1, *priority)
-                }
-                None => (0, Priority::SuccessorHotKeys),
-            };
-            self.reader.pacer.lock().settle_grants(read_time(), priority, grant_count, byte_count);
+            *held_count -= 1;
+            self.reader.pacer.lock().settle_grants(read_time(), *priority, 1, byte_count);
             self.reader.received_bytes.inc_by(byte_count as u64);
         }
         Ok(response)

@@ -102,6 +102,9 @@ impl<F: FileSystem> Engine<F> {
             );
         }
 
+        for task in step.tasks.iter().filter(|task| task.inputs[0].base_lsn == 0) {
+            shared.advance_hot_copy(&task.inputs);
+        }
         let mut catalog = shared.catalog.lock();
         for section in run.get_sections() {
             shared.slots.lock_sections(section.slot).insert_section(section);

@@ -19,6 +19,7 @@ use crate::fs::{AlignedBuffer, File, FileSystem, PAGE_SIZE};
 use crate::merge::merge_cursors;
 use crate::run::{Cursor, FilterEntry, KeyContent, Section};
 use crate::selection::Selection;
+use crate::slot::SlotData;
 
 /// Bounds the bytes that a fetch reads from the disk, and those that it visits in the memtable.
 const MAX_BLOCK_COUNT: u64 = 64;
@@ -69,7 +70,8 @@ impl<F: FileSystem> Engine<F> {
             return None;
         };
         let max_bytes = MAX_BLOCK_COUNT * self.shared.config.block_bytes as u64;
-        let select_parts = |sections: &[_]| {
+        let select_parts = |data: &SlotData<F>| {
+            let sections = data.sections();
             let parts = plan_parts(sections, key_hash, key, member_range);
             (parts, find_confirmed_lsn(sections, selection.key_range()))
         };
@@ -112,6 +114,15 @@ impl<F: FileSystem> Scanner<F> {
     pub fn is_confirmed(&self, snapshot: &ScanSnapshot<F>, selection: Selection<'_>) -> bool {
         let confirmed_lsn = find_confirmed_lsn(&snapshot.0.sections, selection.key_range());
         self.engine.is_snapshot_confirmed(&snapshot.0, confirmed_lsn)
+    }
+
+    /// Predicts whether a snapshot for `request` will be confirmed.
+    pub fn is_confirmation_expected(&self, request: &ScanRequest<'_>) -> bool {
+        let (data, lsn) =
+            (self.engine.shared.slots.lock_sections(request.slot), request.commit_lsn);
+        data.confirmation.covers_lsn(lsn)
+            && !(self.uses_hot_copies && data.select_hot_sections(request.selection).is_some())
+            && find_confirmed_lsn(data.sections(), request.selection.key_range()) <= lsn
     }
 }
 

@@ -31,7 +31,7 @@ impl<F: FileSystem> Scanner<F> {
         min_key_bytes: u64,
         emit: &mut dyn FnMut(ReadItem) -> ControlFlow<()>,
     ) -> Result<()> {
-        let snapshot = self.engine.create_snapshot(&request, <[_]>::to_vec)?;
+        let snapshot = self.engine.create_snapshot(&request, |data| data.sections().to_vec())?;
         let request = ScanRequest { max_key_bytes: Some(min_key_bytes), ..request };
         let mut output = ItemOutput::new(&request, emit);
         let mut slot_bytes = snapshot.memtable.count_bytes(snapshot.lsn);

@@ -2,6 +2,7 @@
 
 mod fetch;
 mod follow;
+mod hot_keys;
 mod large_keys;
 mod log;
 mod output;

@@ -3,18 +3,20 @@
 use std::ops::ControlFlow;
 
 use tercet_data::effect::{Effect, EffectClass, EffectEncoder};
-use tercet_log::message::ReadItem;
+use tercet_log::message::{KeyDigest, ReadItem};
 use tercet_log::{EpochHistory, HashRange, Lsn, Slot};
 
 use super::output::ItemOutput;
 use crate::engine::Engine;
 use crate::error::{EngineError, Result};
 use crate::fs::FileSystem;
+use crate::hot::is_hot_file_id;
 use crate::memtable::MemtableSnapshot;
 use crate::merge::{EffectSink, merge_cursors};
 use crate::pacer::Pacer;
 use crate::run::{Cursor, CursorPool, Section, SlotPlan};
 use crate::selection::Selection;
+use crate::slot::SlotData;
 
 /// Which part of which state of a slot to read.
 #[derive(Clone, Copy, Debug)]
@@ -36,6 +38,7 @@ pub struct ScanRequest<'a> {
 pub struct Scanner<F: FileSystem> {
     pub(super) engine: Engine<F>,
     pub(super) pool: CursorPool,
+    pub(super) uses_hot_copies: bool,
 }
 
 /// A slot's committed state at one LSN.
@@ -52,8 +55,9 @@ pub(crate) struct SlotSnapshot<S> {
 
 pub(crate) type WholeSnapshot<F> = SlotSnapshot<Vec<Section<F>>>;
 
-/// Pins the state that [`Scanner::scan_snapshot`] reads.
-pub struct ScanSnapshot<F: FileSystem>(pub(crate) WholeSnapshot<F>);
+/// Pins the state that [`Scanner::scan_snapshot`] reads. The digest is set if the first section is a part
+/// of a hot copy.
+pub struct ScanSnapshot<F: FileSystem>(pub(crate) WholeSnapshot<F>, pub(super) Option<KeyDigest>);
 
 impl<F: FileSystem> ScanSnapshot<F> {
     pub fn lsn(&self) -> Lsn {
@@ -65,14 +69,14 @@ impl<F: FileSystem> Engine<F> {
     pub fn create_scanner(&self, pacer: Pacer) -> Scanner<F> {
         let mut pool = CursorPool::default();
         (pool.max_readahead_bytes, pool.pacer) = (self.shared.config.scan_read_bytes, pacer);
-        Scanner { engine: self.clone(), pool }
+        Scanner { engine: self.clone(), pool, uses_hot_copies: false }
     }
 
     /// `select_sections` runs under the slot's lock.
     pub(super) fn create_snapshot<S>(
         &self,
         request: &ScanRequest<'_>,
-        select_sections: impl FnOnce(&[Section<F>]) -> S,
+        select_sections: impl FnOnce(&SlotData<F>) -> S,
     ) -> Result<SlotSnapshot<S>> {
         let ScanRequest { slot, min_lsn, .. } = *request;
         let mut data = self.shared.slots.lock(slot);
@@ -91,7 +95,7 @@ impl<F: FileSystem> Engine<F> {
             is_confirmed: data.confirmation.covers_lsn(lsn),
             history,
             memtable: data.memtable.create_snapshot(),
-            sections: select_sections(data.sections()),
+            sections: select_sections(&data),
         })
     }
 }
@@ -118,16 +122,28 @@ impl<F: FileSystem> Scanner<F> {
     }
 
     pub fn open_snapshot(&self, request: &ScanRequest<'_>) -> Result<ScanSnapshot<F>> {
-        self.engine.create_snapshot(request, <[_]>::to_vec).map(ScanSnapshot)
+        let mut digest = None;
+        let select_sections = |data: &SlotData<F>| {
+            let selected =
+                self.uses_hot_copies.then(|| data.select_hot_sections(request.selection));
+            let sections;
+            (digest, sections) = selected.flatten().unzip();
+            sections.unwrap_or_else(|| data.sections().to_vec())
+        };
+        let snapshot = self.engine.create_snapshot(request, select_sections)?;
+        Ok(ScanSnapshot(snapshot, digest))
     }
 
     /// Like [`Self::scan`], for the `snapshot` of `request`.
     pub fn scan_snapshot(
         &mut self,
-        ScanSnapshot(snapshot): ScanSnapshot<F>,
+        ScanSnapshot(snapshot, digest): ScanSnapshot<F>,
         request: ScanRequest<'_>,
         emit: &mut dyn FnMut(ReadItem) -> ControlFlow<()>,
     ) -> Result<()> {
+        if digest.is_some() {
+            self.engine.shared.counters.hot_copy_read_count.add(1);
+        }
         let mut output = ItemOutput::new(&request, emit);
         if !self.report_large_key(&snapshot, request.selection, &mut output)? {
             self.read_snapshot(&snapshot, request.selection, &mut output)?;
@@ -140,7 +156,7 @@ impl<F: FileSystem> Scanner<F> {
     /// blocks that it reads are kept for a scan of that key.
     pub fn find_newest_key(
         &mut self,
-        ScanSnapshot(snapshot): &ScanSnapshot<F>,
+        ScanSnapshot(snapshot, _): &ScanSnapshot<F>,
         key_range: HashRange,
     ) -> Result<Option<(u64, Vec<u8>)>> {
         let selection = Selection::Range(key_range);
@@ -161,9 +177,20 @@ impl<F: FileSystem> Scanner<F> {
             }
             Ok(key)
         };
-        find_key().inspect_err(|error| {
+        find_key().inspect_err(|error| self.record_error(snapshot, error))
+    }
+
+    /// A damaged hot copy says nothing about its slot. If another section is damaged, the next read finds it.
+    fn record_error(&self, snapshot: &WholeSnapshot<F>, error: &EngineError) {
+        let is_hot_copy = |section: &Section<F>| is_hot_file_id(section.run.id);
+        if !error.is_fatal()
+            && !matches!(error, EngineError::Cancelled)
+            && snapshot.sections.first().is_some_and(is_hot_copy)
+        {
+            self.engine.discard_hot_copy(snapshot.slot);
+        } else {
             self.engine.shared.record_slot_error(snapshot.slot, snapshot.generation, error);
-        })
+        }
     }
 
     pub(super) fn read_snapshot(
@@ -172,9 +199,8 @@ impl<F: FileSystem> Scanner<F> {
         selection: Selection<'_>,
         output: &mut ItemOutput<'_>,
     ) -> Result<()> {
-        self.merge_snapshot(snapshot, selection, output).map(drop).inspect_err(|error| {
-            self.engine.shared.record_slot_error(snapshot.slot, snapshot.generation, error);
-        })
+        let result = self.merge_snapshot(snapshot, selection, output);
+        result.map(drop).inspect_err(|error| self.record_error(snapshot, error))
     }
 
     fn merge_snapshot(

@@ -7,7 +7,9 @@ use tercet_log::{HashRange, Slot};
 
 use super::block::{HEADER_LENGTH, decode_block};
 use super::file::{MAX_RETAINED_BYTES, MIN_READAHEAD_BYTES};
+use super::key_plan::KeyPlan;
 use super::{LargeKey, ReadBuffer, Section};
+use crate::config::EngineConfig;
 use crate::error::Result;
 use crate::fs::FileSystem;
 use crate::pacer::Pacer;
@@ -46,10 +48,25 @@ pub struct CursorPool {
     pub is_rereading: bool,
     /// Without it, the readahead of a whole section is bounded only by its file.
     pub plan: Option<SlotPlan>,
+    key_plan: KeyPlan,
     pub pacer: Pacer,
 }
 
 impl CursorPool {
+    /// Announces the sections in which each hash range will be opened, in ascending order for each slot.
+    pub fn plan_key_reads<'a, F: FileSystem>(
+        &mut self,
+        reads: impl Iterator<Item = (HashRange, &'a [Section<F>])>,
+        config: &EngineConfig,
+    ) {
+        // Such a reader alternates between many files, so operations are scarcer than for a scan.
+        self.max_readahead_bytes = 2 * config.scan_read_bytes;
+        let extents = reads.flat_map(|(range, sections)| {
+            sections.iter().map(move |section| (section.run.id, section.find_extent(range)))
+        });
+        self.key_plan = KeyPlan::new(extents.filter(|(_, extent)| !extent.is_empty()).collect());
+    }
+
     /// Opens a cursor at the first effect of `selection` or later. For a single key, the cursor is
     /// exhausted if the section does not have the key.
     pub fn open<F: FileSystem>(
@@ -91,6 +108,10 @@ impl CursorPool {
             if plan.is_dense {
                 buffers.direct.min_readahead_bytes = self.max_readahead_bytes;
             }
+        }
+        if let Some(end) = self.key_plan.find_end(section.run.id, extent.start) {
+            buffers.direct.readahead_end = extent.end.max(end);
+            buffers.direct.min_readahead_bytes = self.max_readahead_bytes;
         }
         buffers.direct.retained_start = if self.is_rereading { extent.start } else { u64::MAX };
         let mut cursor = Cursor {

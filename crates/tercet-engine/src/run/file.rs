@@ -109,7 +109,16 @@ pub struct Run<F: FileSystem> {
 
 impl<F: FileSystem> Run<F> {
     pub fn open(fs: &F, id: u64, counters: Arc<Counters>) -> Result<Arc<Self>> {
-        let name = FileKind::Run.format_name(id);
+        Self::open_file(fs, FileKind::Run, id, counters)
+    }
+
+    pub(crate) fn open_file(
+        fs: &F,
+        kind: FileKind,
+        id: u64,
+        counters: Arc<Counters>,
+    ) -> Result<Arc<Self>> {
+        let name = kind.format_name(id);
         let file = fs.open(&name).context("open", &name)?;
         let mut run = Self {
             id,

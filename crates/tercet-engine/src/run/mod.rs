@@ -10,6 +10,7 @@ mod filter;
 mod format_1;
 mod index;
 mod index_block;
+mod key_plan;
 mod section_builder;
 mod verifier;
 mod writer;

@@ -19,6 +19,7 @@ use crate::fs::{AlignedBuffer, File, FileSystem, PAGE_SIZE};
 /// section's effects to `expect_effect`, or else `finish` fails.
 pub struct RunWriter<F: FileSystem> {
     shared: Arc<Shared<F>>,
+    kind: FileKind,
     id: u64,
     name: String,
     file: F::File,
@@ -61,10 +62,14 @@ impl PendingBytes {
 
 impl<F: FileSystem> RunWriter<F> {
     pub fn create(shared: &Arc<Shared<F>>) -> Result<Self> {
-        let id = shared.allocate_id();
-        let name = FileKind::Run.format_name(id);
+        Self::create_file(shared, FileKind::Run, shared.allocate_id())
+    }
+
+    pub(crate) fn create_file(shared: &Arc<Shared<F>>, kind: FileKind, id: u64) -> Result<Self> {
+        let name = kind.format_name(id);
         Ok(Self {
             shared: shared.clone(),
+            kind,
             id,
             file: shared.fs.create(&name).context("create", &name)?,
             name,
@@ -223,7 +228,8 @@ impl<F: FileSystem> RunWriter<F> {
         self.write_prefix(length, pace)?;
         self.file.sync().sync_context(&self.name)?;
         self.shared.fs.sync_directory().sync_context(&self.name)?;
-        let run = Run::open(&*self.shared.fs, self.id, self.shared.counters.clone())?;
+        let run =
+            Run::open_file(&*self.shared.fs, self.kind, self.id, self.shared.counters.clone())?;
         if !self.verifier.accepts_run(&run) {
             return Err(EngineError::FailedVerification { file_name: self.name.clone() });
         }

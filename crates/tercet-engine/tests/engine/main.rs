@@ -3,6 +3,7 @@ mod confirmation;
 mod faults;
 mod following;
 mod histories;
+mod hot_copies;
 mod model;
 mod padding;
 mod randomized;

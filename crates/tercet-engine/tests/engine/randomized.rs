@@ -3,15 +3,21 @@
 //!
 //! `TERCET_ENGINE_SEEDS=FIRST..END` selects the seeds.
 
+use std::panic::RefUnwindSafe;
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tercet_data::effect::decode_effects;
-use tercet_data::hash_member;
-use tercet_engine::{EngineConfig, EngineError, Result, ScanRequest, Scanner, Selection};
+use tercet_data::{get_hash_prefix, hash_member};
+use tercet_engine::{
+    EngineConfig, EngineError, HotKeyLists, Result, ScanRequest, Scanner, Selection,
+};
 use tercet_log::durable::{LogState, LogWrite};
 use tercet_log::{HashRange, Slot};
 use tercet_simdisk::{SimulatedDisk, SimulatedFileSystem};
 
+use crate::hot_copies::{check_prefix, create_list};
 use crate::model::{ModelSlot, generate_key};
 use crate::support::*;
 
@@ -30,6 +36,9 @@ struct Simulation {
     must_restart: bool,
     is_flushing: bool,
     is_compacting: bool,
+    /// `Some` if the run has hot copies. An update takes it.
+    hot_key_lists: Option<HotKeyLists>,
+    hot_read_count: u64,
 }
 
 impl Simulation {
@@ -52,6 +61,8 @@ impl Simulation {
             must_restart: false,
             is_flushing: false,
             is_compacting: false,
+            hot_key_lists: None,
+            hot_read_count: 0,
         }
     }
 
@@ -60,7 +71,10 @@ impl Simulation {
             return;
         }
         let engine = self.node.engine.clone();
-        let result = match self.random.random_range(0..100) {
+        let choice_count = if self.hot_key_lists.is_some() { 115 } else { 100 };
+        let result = match self.random.random_range(0..choice_count) {
+            100..105 => self.update_hot_copies(),
+            105.. => self.check_hot_keys(),
             0..12 if !self.is_flushing => {
                 self.is_flushing = true;
                 let result = engine.run_flush_step(&mut |_| self.run_operation());
@@ -190,6 +204,35 @@ impl Simulation {
         Ok(())
     }
 
+    fn update_hot_copies(&mut self) -> Result<()> {
+        let (mut lists, engine) = (self.hot_key_lists.take().unwrap(), self.node.engine.clone());
+        let model = &self.model[self.random.random_range(0..SLOTS.len())];
+        let hashes = (0..60).map(|_| model.hash_key(&generate_key(&mut self.random)));
+        lists.insert(model.slot, create_list(model.slot, hashes));
+        let result = engine.plan_hot_copies(&lists).and_then(|plan| {
+            let update = |batch| engine.update_hot_copies(batch, &mut |_| self.run_operation());
+            plan.batches.iter().try_for_each(update)
+        });
+        self.hot_key_lists = Some(lists);
+        result.and_then(|()| engine.release_hot_copy_space())
+    }
+
+    fn check_hot_keys(&mut self) -> Result<()> {
+        let model = &self.model[self.random.random_range(0..SLOTS.len())];
+        let Some(list) = self.node.engine.get_copied_lists().remove(&model.slot) else {
+            return Ok(());
+        };
+        let lsn = self.random.random_range(model.state.commit_lsn..=model.state.last_lsn);
+        let keyspace = build_keyspace(&model.get_effects(lsn));
+        for &prefix in &list.hash_prefixes {
+            let mut expected = keyspace.clone();
+            expected.retain(|key, _| get_hash_prefix(model.hash_key(key)) == prefix);
+            let is_hot = check_prefix(&self.node, (model.slot, prefix, lsn), &expected)?;
+            self.hot_read_count += u64::from(is_hot);
+        }
+        Ok(())
+    }
+
     fn check_log(&mut self) {
         let committed_only = self.random.random();
         let choose_start = |model: &ModelSlot| {
@@ -287,6 +330,22 @@ impl Simulation {
 
 #[test]
 fn matches_model_through_crashes_and_io_errors() {
+    run_seeds(|seed| Simulation::new(seed).run());
+}
+
+#[test]
+fn hot_copies_match_model_through_crashes_and_io_errors() {
+    let hot_read_count = AtomicU64::new(0);
+    run_seeds(|seed| {
+        let mut simulation =
+            Simulation { hot_key_lists: Some(HotKeyLists::new()), ..Simulation::new(seed) };
+        simulation.run();
+        hot_read_count.fetch_add(simulation.hot_read_count, Ordering::Relaxed);
+    });
+    assert!(hot_read_count.into_inner() > 0, "no read has used a hot copy");
+}
+
+fn run_seeds(run_seed: impl Fn(u64) + Sync + RefUnwindSafe) {
     let seeds = std::env::var("TERCET_ENGINE_SEEDS").unwrap_or("0..200".into());
     let (first, end) = seeds.split_once("..").expect("TERCET_ENGINE_SEEDS is FIRST..END");
     let seeds = std::sync::Mutex::new(first.parse::<u64>().unwrap()..end.parse().unwrap());
@@ -295,7 +354,7 @@ fn matches_model_through_crashes_and_io_errors() {
         for _ in 0..std::thread::available_parallelism().map_or(1, usize::from).min(8) {
             scope.spawn(|| {
                 while let Some(seed) = take_seed() {
-                    let result = std::panic::catch_unwind(|| Simulation::new(seed).run());
+                    let result = std::panic::catch_unwind(|| run_seed(seed));
                     assert!(result.is_ok(), "seed {seed} failed");
                 }
             });

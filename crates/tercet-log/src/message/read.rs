@@ -122,6 +122,23 @@ pub struct HotKeyList {
     pub size_classes: Vec<u8>,
 }
 
+impl HotKeyList {
+    /// A cloud volume reads about this many bytes in the time that it allows for one operation.
+    pub const BYTES_PER_READ: u64 = 40_000;
+
+    /// The cost in bytes of reading the keys from a contiguous copy.
+    pub fn estimate_copy_cost(&self) -> u64 {
+        self.memory_bytes.saturating_add(2 * Self::BYTES_PER_READ)
+    }
+
+    /// Whether a copy at least halves the time of the better other way to read the keys: one by one, or
+    /// by a scan of their slot's `slot_bytes`. That time counts `factor` times.
+    pub fn is_worth_copying(&self, slot_bytes: u64, factor: f64) -> bool {
+        let cost = slot_bytes.min(self.hash_prefixes.len() as u64 * Self::BYTES_PER_READ);
+        cost as f64 * factor >= 2.0 * self.estimate_copy_cost() as f64
+    }
+}
+
 /// What a `Scan` or a `Fetch` reads of a slot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadSelection {

@@ -55,30 +55,20 @@ impl<'a, H: Host> Run<'a, H> {
         }
     }
 
-    /// `prefixes` has an element for each destination. They are read in small batches, so that the
-    /// disk gets them evenly and no table waits long at a barrier.
+    /// `prefixes` has an element for each destination. One request has all of them, so that the
+    /// replica can join their disk reads.
     pub(super) async fn load_hot_keys(&mut self, prefixes: &[u32]) {
-        let mut remaining = self.load.destinations.iter().zip(prefixes.iter().copied());
-        let mut failed = Vec::new();
-        while remaining.len() > 0 && failed.is_empty() {
-            let batch_length = self.host.acquire_key_reads(self.load.priority).await;
-            let mut reads = Vec::new();
-            while reads.len() < batch_length
-                && let Some((destination, prefix)) = remaining.next()
-            {
-                reads.extend(self.begin_prefix_read(destination, prefix).await);
-            }
-            let mut reads = reads.into_iter();
-            if let Err(error) = self.receive_prefixes(&mut reads, &mut failed).await {
-                tracing::debug!(%error, "cannot load hot keys");
-            }
-            failed.extend(reads.map(|read| (read.destination, read.prefix)));
+        let (mut reads, mut failed) = (Vec::new(), Vec::new());
+        for (destination, &prefix) in self.load.destinations.iter().zip(prefixes) {
+            reads.extend(self.begin_prefix_read(destination, prefix).await);
         }
-        let (destinations, prefixes): (Vec<_>, _) = failed
-            .into_iter()
-            .chain(remaining)
-            .map(|(next, prefix)| (next.clone(), prefix))
-            .unzip();
+        let mut reads = reads.into_iter();
+        if let Err(error) = self.receive_prefixes(&mut reads, &mut failed).await {
+            tracing::debug!(%error, "cannot load hot keys");
+        }
+        failed.extend(reads.map(|read| (read.destination, read.prefix)));
+        let (destinations, prefixes): (Vec<_>, _) =
+            failed.into_iter().map(|(next, prefix)| (next.clone(), prefix)).unzip();
         // Keys that no replica supplies must not block those of other replica sets.
         if self.load.attempt + 1 < REPLICA_COUNT as u32 {
             self.retry_work(Work::HotKeys(prefixes), destinations);
@@ -113,13 +103,15 @@ impl<'a, H: Host> Run<'a, H> {
         let operation = ReadOperation::ScanRanges { targets, max_key_bytes: Some(max_key_bytes) };
         let mut stream = self.host.open_stream(self.build_request(slot, operation)).await?;
         while let Some(read) = reads.as_slice().first() {
+            if reads.as_slice().iter().all(|read| read.destination.is_cancelled()) {
+                return Err(io::Error::other("the load was cancelled"));
+            }
             if !self.receive_prefix(&mut stream, read).await? {
                 failed.push((read.destination, read.prefix));
             }
             reads.next();
         }
-        // Only a stream that has ended leaves its connection for the next.
-        stream.next_item(self.load.priority).await.map(drop)
+        Ok(())
     }
 
     /// Returns false if the replica refused the read.

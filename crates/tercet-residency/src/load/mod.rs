@@ -51,9 +51,6 @@ pub trait Host: Sync {
     /// The epoch and commit LSN of an owned slot. It must not wait for the slot's lock.
     fn get_read_target(&self, slot: Slot) -> Option<ReadTarget>;
 
-    /// Waits until the [`crate::Pacer`] grants reads of single keys, and returns their number.
-    fn acquire_key_reads(&self, priority: Priority) -> impl Future<Output = usize> + Send;
-
     /// The clock by which the commands of `slot` record the use of a key.
     fn read_access_time_ms(&self, slot: Slot) -> u64;
 
@@ -224,6 +221,8 @@ impl Load {
         )
     }
 
+    /// Whether it waits for its turn in the queue, and then for grants. Loads of hot keys need only
+    /// grants, since no more are created than can run.
     pub(crate) fn is_paced(&self) -> bool {
         !self.is_empty && matches!(self.work, Work::Scan(_) | Work::Key(_) | Work::MemberRange(..))
     }
@@ -290,7 +289,7 @@ impl<'a, H: Host> Run<'a, H> {
             Priority::SuccessorKey | Priority::SuccessorHotKeys => ReadClass::Maintenance,
         };
         let idle_timeout = IDLE_TIMEOUT * (1 + attempt / tercet_log::REPLICA_COUNT as u32);
-        let is_paced = self.load.is_paced();
+        let is_paced = self.load.is_paced() || matches!(self.load.work, Work::HotKeys(_));
         StreamRequest { slot, class, operation, is_paced, replica_offset, attempt, idle_timeout }
     }
 

@@ -21,11 +21,20 @@ use crate::selection::{Cutoff, HotKeySelection};
 const SWEPT_KEYS_PER_SECOND: f64 = 300_000.0;
 /// Unchanged lists are published in one of this many sweeps, since replicas can lose them.
 const SWEEPS_PER_REFRESH: u32 = 8;
-const MAX_PREFIXES_PER_LOAD: usize = 128;
+/// A load is long enough for large disk reads, and short enough to divide a slot among its replicas.
+const MAX_PREFIXES_PER_LOAD: usize = 1024;
+const MAX_BYTES_PER_LOAD: u64 = 8 << 20;
 const MAX_PREFIXES_PER_REQUEST: usize = 64 << 10;
 const MAX_SLOTS_PER_CHECK: usize = 256;
 /// A node that has lost a neighbour owns one and a half shares.
 const MAX_SHARE_COUNT: f64 = 1.5;
+
+/// Small keys are loaded first, since each saves as many misses as a large one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum KeySize {
+    Small,
+    Large,
+}
 
 /// What the scheduler knows about one slot's hot keys.
 #[derive(Default)]
@@ -36,8 +45,9 @@ pub(super) struct HotKeyState {
     /// The table must be compared with `selection`.
     pub is_check_due: bool,
     pub is_checked: bool,
-    /// What the last check found, apart from what loads have taken.
-    missing_prefixes: Vec<u32>,
+    /// What the last check found, apart from what loads have taken: by [`KeySize`], the prefixes in
+    /// descending order, with the sizes of their keys.
+    missing_prefixes: [Vec<(u32, u32)>; 2],
     /// The most that any check has found.
     max_missing_count: usize,
     pub loading_count: u32,
@@ -59,7 +69,10 @@ impl HotKeyState {
 
     pub fn count_missing_keys(&self) -> usize {
         match self.is_checked {
-            true => self.missing_prefixes.len() + self.loading_count as usize,
+            true => {
+                self.missing_prefixes.iter().map(Vec::len).sum::<usize>()
+                    + self.loading_count as usize
+            }
             false => self.selection.count_keys(),
         }
     }
@@ -80,7 +93,7 @@ pub(super) struct HotKeyPlanner {
     /// By [`Purpose`], the part of the tables' lists that fits in memory.
     pub cutoffs: [Cutoff; Purpose::ALL.len()],
     /// Includes the slots that have missing prefixes.
-    missing_slots: BTreeSet<(Priority, Option<Purpose>, Slot)>,
+    missing_slots: BTreeSet<(Priority, (Option<Purpose>, KeySize), Slot)>,
     load_counts: BTreeMap<Priority, usize>,
     /// Where the last load began in `missing_slots`, as a fraction of them.
     load_phase: f64,
@@ -140,14 +153,20 @@ impl HotKeyPlanner {
 
     pub fn set_missing_prefixes(&mut self, slot: Slot, entry: &mut Entry, prefixes: Vec<u32>) {
         let priority = entry.goal.get_hot_key_priority();
-        if !prefixes.is_empty() {
-            self.missing_slots.insert((priority, self.roles.find_purpose(entry), slot));
+        let (purpose, state) = (self.roles.find_purpose(entry), &mut entry.hot_keys);
+        state.missing_prefixes = Default::default();
+        for &prefix in prefixes.iter().rev() {
+            let (key_bytes, is_small) = state.selection.estimate_key_bytes(prefix);
+            let size = if is_small { KeySize::Small } else { KeySize::Large };
+            if state.missing_prefixes[size as usize].is_empty() {
+                self.missing_slots.insert((priority, (purpose, size), slot));
+            }
+            state.missing_prefixes[size as usize].push((prefix, key_bytes));
         }
-        let state = &mut entry.hot_keys;
         let added_count = prefixes.len().saturating_sub(state.max_missing_count);
         self.warm_ups.add_missing_keys(priority, added_count);
         state.max_missing_count += added_count;
-        (state.missing_prefixes, state.is_checked) = (prefixes, true);
+        state.is_checked = true;
     }
 }
 
@@ -214,18 +233,22 @@ impl LoadScheduler {
     fn take_missing_prefixes(&mut self, priority: Priority) -> Option<(Destinations, Vec<u32>)> {
         let (mut destinations, mut prefixes, mut replicas) = (Vec::new(), Vec::new(), None);
         let HotKeyPlanner { missing_slots: slots, load_phase, .. } = &mut self.hot_keys;
-        let &first_key =
-            slots.range((priority, None, 0)..).next().filter(|key| key.0 == priority)?;
+        let &first_key = slots
+            .range((priority, (None, KeySize::Small), 0)..)
+            .next()
+            .filter(|key| key.0 == priority)?;
         let last_key = (priority, first_key.1, Slot::MAX);
         *load_phase = (*load_phase + std::f64::consts::GOLDEN_RATIO).fract();
         let start_index = *load_phase * slots.range(first_key..=last_key).count() as f64;
         let &start_key = slots.range(first_key..).nth(start_index as usize)?;
+        let (size_index, mut load_bytes) = (first_key.1.1 as usize, 0);
         while prefixes.len() < MAX_PREFIXES_PER_LOAD
+            && load_bytes < MAX_BYTES_PER_LOAD
             && let Some(&key @ (.., slot)) =
                 slots.range(start_key..=last_key).chain(slots.range(first_key..start_key)).next()
         {
             let Some(entry) = self.entries.get_mut(slot).filter(|entry| {
-                !entry.hot_keys.missing_prefixes.is_empty()
+                !entry.hot_keys.missing_prefixes[size_index].is_empty()
                     && entry.goal.get_hot_key_priority() == priority
             }) else {
                 slots.remove(&key);
@@ -234,10 +257,15 @@ impl LoadScheduler {
             if *replicas.get_or_insert(entry.replicas) != entry.replicas {
                 break;
             }
-            prefixes.extend(entry.hot_keys.missing_prefixes.pop());
+            let (prefix, key_bytes) = entry.hot_keys.missing_prefixes[size_index].pop()?;
+            prefixes.push(prefix);
+            load_bytes += u64::from(key_bytes);
             destinations.push(entry.destination.clone());
         }
-        (!prefixes.is_empty()).then_some((destinations, prefixes))
+        match prefixes.is_empty() {
+            true => self.take_missing_prefixes(priority),
+            false => Some((destinations, prefixes)),
+        }
     }
 
     pub(super) fn start_sweep(&mut self, now: Time) {

@@ -84,11 +84,11 @@ fn read_replica_gets_disk_reads_and_memory_after_the_successor() {
         let table = SlotTable::new(KeyHasher::new(0));
         scheduler.retain_table(slot, replicas, table, LogPosition::default());
         scheduler.set_goal(slot, replicas, Goal::Successor);
-        let hash_prefixes = (0..1024).map(|index| index << (FINGERPRINT_BITS - 10)).collect();
+        let hash_prefixes = (0..4096).map(|index| index << (FINGERPRINT_BITS - 12)).collect();
         let list = HotKeyList { hash_prefixes, memory_bytes: 1000, ..HotKeyList::default() };
         let entry = scheduler.entries.get_mut(slot).unwrap();
         scheduler.hot_keys.set_list(entry, Arc::new(list));
-        scheduler.hot_keys.set_missing_prefixes(slot, entry, (0..1024).collect());
+        scheduler.hot_keys.set_missing_prefixes(slot, entry, (0..4096).collect());
     }
     scheduler.start_hot_key_loads(Time(0));
     let loads = scheduler.queue.start_loads(Time(0), 0);
@@ -99,9 +99,9 @@ fn read_replica_gets_disk_reads_and_memory_after_the_successor() {
         scheduler.fit_hot_keys(MemoryStatus { limit_bytes: 3000, ..MemoryStatus::default() }, 0);
         [0, 1].map(|slot| scheduler.entries[slot].hot_keys.selection.count_keys())
     };
-    assert_eq!(count_selected_keys(&mut scheduler), [512, 1024]);
+    assert_eq!(count_selected_keys(&mut scheduler), [2048, 4096]);
     scheduler.set_roles(make_successor_roles(0));
-    assert_eq!(count_selected_keys(&mut scheduler), [1024, 512]);
+    assert_eq!(count_selected_keys(&mut scheduler), [4096, 2048]);
 }
 
 #[test]
@@ -280,18 +280,21 @@ fn scan_without_room_for_values_waits_while_a_target_loads_hot_keys() {
 
 #[test]
 fn cold_claim_scans_first_if_that_supplies_its_hot_keys_sooner_and_fits() {
-    for (slot_bytes, used_bytes, expected) in
-        [(30_000_000, 0, 0), (50_000_000, 0, 2), (30_000_000, 990_000_000, 2)]
+    // In megabytes. The last slot's hot keys have a contiguous copy.
+    for (sizes, expected) in
+        [([60, 50, 0], 0), ([100, 50, 0], 2), ([60, 50, 990], 2), ([60, 10, 0], 2)]
     {
+        let [slot_bytes, memory_bytes, used_bytes] = sizes.map(|size| size * 1_000_000);
         let mut scheduler = create_loaded_scheduler(&[Goal::Owned]);
-        set_hot_keys(&mut scheduler, 0, 1000, 1000);
+        set_hot_keys(&mut scheduler, 0, 2000, 2000);
         let entry = scheduler.entries.get_mut(0).unwrap();
+        Arc::make_mut(&mut entry.hot_keys.selection.list).memory_bytes = memory_bytes;
         entry.listing.as_mut().unwrap().estimated_bytes = slot_bytes;
         scheduler.loading_slots.insert(0);
         let memory = MemoryStatus { limit_bytes: 1_000_000_000, used_bytes, ..Default::default() };
         let loads = scheduler.start_loads(Time(0), memory);
         let key_loads = loads.iter().filter(|load| matches!(load.work, Work::HotKeys(_)));
-        assert_eq!(key_loads.count(), expected, "{slot_bytes} bytes beside {used_bytes}");
+        assert_eq!(key_loads.count(), expected, "{sizes:?}");
     }
 }
 

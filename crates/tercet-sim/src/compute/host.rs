@@ -32,7 +32,6 @@ pub struct HostState {
     /// The clock of the keys' access times runs this many times faster, so that keys cool.
     pub access_clock_rate: u64,
     pub access_time_ms: u64,
-    pub key_batch_length: usize,
 }
 
 #[derive(Default)]
@@ -74,10 +73,6 @@ impl Host for SimulatedHost {
         let state = self.lock();
         let held = state.tables.get(&slot)?;
         Some(ReadTarget { slot, owner_epoch: Some(held.epoch), min_lsn: held.commit_lsn })
-    }
-
-    async fn acquire_key_reads(&self, _: Priority) -> usize {
-        self.lock().key_batch_length
     }
 
     fn read_access_time_ms(&self, _: Slot) -> u64 {

@@ -253,7 +253,6 @@ impl ComputeProcess {
         let mut shared = self.shared.lock();
         shared.large_key_bytes = context.choose(&[32, 256, 1 << 20]);
         shared.access_clock_rate = context.choose(&[1, 100, 5000]);
-        shared.key_batch_length = context.choose(&[1, 64]);
         shared.memory.limit_bytes = context.choose(&[10 << 10, 1 << 30]);
         (self.node, self.lifecycle) = (node, Some(Lifecycle::new(node, self.incarnation, config)));
     }

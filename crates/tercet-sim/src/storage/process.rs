@@ -131,6 +131,11 @@ impl StorageProcess {
                 0 => engine.run_scrub_step(),
                 1..5 => engine.run_compaction_step(&mut drop),
                 5..10 => engine.run_flush_step(&mut drop),
+                10 => self.node.plan_hot_copies(now).and_then(|batches| {
+                    context.statistics.hot_copy_updates += batches.len() as u64;
+                    let update = |batch| engine.update_hot_copies(batch, &mut drop);
+                    batches.iter().try_for_each(update).map(|()| true)
+                }),
                 _ => engine.run_wal_step(),
             })?;
         }

@@ -1,25 +1,45 @@
-//! The lists of hot keys that owners publish. They are hints, so they are kept only in memory.
+//! The lists of hot keys that owners publish, and when the engine's hot copies follow them.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 use tercet_engine::fs::FileSystem;
-use tercet_log::Slot;
+use tercet_engine::{HotCopyBatch, HotKeyLists, Result};
 use tercet_log::message::{HotKeyList, ReadItem};
+use tercet_log::{Slot, Time};
 
 use super::StorageNode;
 use super::response_writer::ResponseWriter;
 
-pub(super) type HotKeyLists = BTreeMap<Slot, HotKeyList>;
+/// A read of a copy also needs the sections that were flushed since its update, and each update
+/// rewrites the keys that those have changed.
+const UPDATE_INTERVAL: Duration = Duration::from_secs(120);
+/// The copies are updated sooner once they lack this fraction of the keys, each of which costs a read.
+const MAX_MISSING_SHARE_DIVISOR: u64 = 20;
+
+pub(super) struct HotKeyState {
+    lists: HotKeyLists,
+    update_time: Time,
+    key_counts: [u64; 2],
+}
+
+impl HotKeyState {
+    pub fn new(lists: HotKeyLists, now: Time) -> Self {
+        Self { lists, update_time: now + UPDATE_INTERVAL, key_counts: [0; 2] }
+    }
+}
 
 impl<F: FileSystem> StorageNode<F> {
     /// Keeps the list of each slot's latest owner, and forgets those of slots that have moved away.
     pub(super) fn store_hot_keys(&self, new_lists: &[HotKeyList], size_classes: &[Vec<u8>]) {
-        let mut lists = self.hot_key_lists.lock();
+        let lists = &mut self.hot_keys.lock().lists;
         let old_count = lists.len();
         for (index, list) in new_lists.iter().enumerate() {
-            if lists.get(&list.slot).is_none_or(|old_list| old_list.epoch <= list.epoch) {
+            if list.hash_prefixes.is_sorted_by(|left, right| left < right)
+                && lists.get(&list.slot).is_none_or(|old_list| old_list.epoch <= list.epoch)
+            {
                 let size_classes = size_classes.get(index).cloned().unwrap_or_default();
-                lists.insert(list.slot, HotKeyList { size_classes, ..list.clone() });
+                lists.insert(list.slot, Arc::new(HotKeyList { size_classes, ..list.clone() }));
             }
         }
         if lists.len() > old_count {
@@ -34,7 +54,8 @@ impl<F: FileSystem> StorageNode<F> {
         includes_sizes: bool,
         writer: &mut ResponseWriter<'_>,
     ) {
-        let make_item = |mut list: HotKeyList| {
+        let make_item = |list: Arc<HotKeyList>| {
+            let mut list = Arc::unwrap_or_clone(list);
             let size_classes = std::mem::take(&mut list.size_classes);
             if includes_sizes {
                 ReadItem::SizedHotKeys(list, size_classes)
@@ -43,10 +64,30 @@ impl<F: FileSystem> StorageNode<F> {
             }
         };
         for slot in slots {
-            let list = self.hot_key_lists.lock().get(slot).cloned();
+            let list = self.hot_keys.lock().lists.get(slot).cloned();
             if list.is_some_and(|list| writer.add_item(make_item(list)).is_break()) {
                 return;
             }
         }
+    }
+
+    /// Returns the updates of hot copies that are due. The driver runs all of them before the next call.
+    pub fn plan_hot_copies(&self, now: Time) -> Result<Vec<HotCopyBatch>> {
+        let lists = self.hot_keys.lock().lists.clone();
+        let plan = self.engine.plan_hot_copies(&lists)?;
+        let mut state = self.hot_keys.lock();
+        state.key_counts = [plan.listed_count, plan.missing_count];
+        if now < state.update_time
+            && plan.missing_count <= plan.listed_count / MAX_MISSING_SHARE_DIVISOR
+        {
+            return Ok(Vec::new());
+        }
+        state.update_time = now + UPDATE_INTERVAL;
+        Ok(plan.batches)
+    }
+
+    /// The keys that the hot copies should have, and those that they lack, as of the last plan.
+    pub fn get_hot_key_counts(&self) -> [u64; 2] {
+        self.hot_keys.lock().key_counts
     }
 }

@@ -38,6 +38,7 @@ impl<F: FileSystem> StorageNode<F> {
     pub fn run_maintenance(&self, now: Time) -> Result<()> {
         self.unarchived_wal.lock().check_timeout(now);
         self.reader_wal.lock().check_timeouts(now);
+        self.engine.release_hot_copy_space()?;
         let disk_space = self.measure_disk_space()?;
         let corrupt_slots = self.engine.get_corrupt_slots();
         let mut replica = self.lock_replica();

@@ -49,7 +49,7 @@ pub use verified_scan::PeerReader;
 pub use volatile_mark::{MarkStore, VolatileMark};
 
 use self::batch::BatchTimer;
-use self::hot_keys::HotKeyLists;
+use self::hot_keys::HotKeyState;
 use self::maintenance::MaintenanceState;
 use self::unarchived_wal::UnarchivedWal;
 use self::volatile_mark::MarkRecorder;
@@ -115,7 +115,7 @@ pub struct StorageNode<F: FileSystem> {
     /// For the next batch. Locked after `replica`.
     record_files: Mutex<Vec<RecordFile<F>>>,
     /// Locked before `replica`.
-    hot_key_lists: Mutex<HotKeyLists>,
+    hot_keys: Mutex<HotKeyState>,
     status: Mutex<NodeStatus>,
 }
 
@@ -150,6 +150,7 @@ impl<F: FileSystem> StorageNode<F> {
             id,
             fs,
             options,
+            hot_keys: Mutex::new(HotKeyState::new(engine.get_copied_lists(), now)),
             engine,
             hasher: KeyHasher::new(topology.hash_seed),
             replica: Mutex::new(replica),
@@ -164,7 +165,6 @@ impl<F: FileSystem> StorageNode<F> {
             unarchived_wal: Mutex::default(),
             staged_snapshots: Mutex::default(),
             record_files: Mutex::default(),
-            hot_key_lists: Mutex::default(),
             status: Mutex::default(),
         };
         node.apply_topology(topology, now);

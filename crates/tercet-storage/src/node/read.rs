@@ -82,6 +82,11 @@ impl<F: FileSystem> StorageNode<F> {
         let mut scanner = self.engine.create_scanner(pacer.clone());
         let read_slots = |targets: Vec<(ReadTarget, ReadSelection)>| {
             scanner.plan_slots(targets.iter().map(|(target, _)| target.slot));
+            if matches!(operation, ReadOperation::ScanRanges { .. }) {
+                let ranges =
+                    targets.iter().map(|(target, selection)| (target.slot, selection.range));
+                scanner.plan_ranges(ranges, true);
+            }
             if let Some(peers) = peers.filter(|_| storage_node == self.id)
                 && !matches!(operation, ReadOperation::ListLargeKeys { .. })
             {
@@ -138,6 +143,7 @@ impl<F: FileSystem> StorageNode<F> {
                 self.read_digests(storage_node, parts, &mut scanner, &mut writer);
             }
             ReadOperation::ReadRangeDigests { ref positions, max_key_bytes } => {
+                scanner.plan_ranges(positions.iter().map(|&(slot, _, range)| (slot, range)), false);
                 let parts = positions.iter().map(|&(slot, position, range)| {
                     ((slot, position), select_range(range, max_key_bytes))
                 });

@@ -29,6 +29,8 @@ use super::snapshot_sender::send_item;
 
 /// The most slots in one request to a peer. A flush can outdate the positions of the later ones.
 const MAX_BATCH_SLOT_COUNT: usize = 256;
+/// The same for single keys, which the peer reads together.
+const MAX_BATCH_KEY_COUNT: usize = 1024;
 /// How often a slot gets a new position because a replica has flushed past the previous one.
 const MAX_ATTEMPT_COUNT: usize = 3;
 
@@ -412,10 +414,14 @@ impl<F: FileSystem> StorageNode<F> {
         let needs_peer = |(target, selection): &&(ReadTarget, ReadSelection)| {
             let scan = self.admit_scan(&mut self.lock_replica(), target, selection);
             !matches!(purpose, Purpose::Load(_))
-                || !scan.is_ok_and(|scan| self.engine.is_confirmation_expected(&scan))
+                || !scan.is_ok_and(|scan| scanner.is_confirmation_expected(&scan))
         };
         let later_targets = targets[1..].iter().filter(needs_peer);
-        let batch_length = if is_in_batch { 0 } else { MAX_BATCH_SLOT_COUNT };
+        let batch_length = match purpose {
+            _ if is_in_batch => 0,
+            Purpose::Load(ReadOperation::ScanRanges { .. }) => MAX_BATCH_KEY_COUNT,
+            _ => MAX_BATCH_SLOT_COUNT,
+        };
         let new_batch = Vec::from_iter(targets[..1].iter().chain(later_targets).take(batch_length));
         let mut replica = self.lock_replica();
         let mut peers = replica.get_peers(scan.slot).to_vec();
@@ -444,6 +450,12 @@ impl<F: FileSystem> StorageNode<F> {
             return Err(ReadError::TooOld);
         }
         verifier.start_slot(peers)?;
+        // A hot copy is not checked when it is written, so it is never sent unconfirmed.
+        let is_from_hot_copy = snapshot.is_from_hot_copy();
+        if is_from_hot_copy && verifier.candidates.is_empty() {
+            scanner.disable_hot_copies();
+            return Err(ReadError::TooOld);
+        }
         if verifier.candidates.is_empty() && self.engine.is_slot_pending(scan.slot) {
             self.compare_with_lagging_peer(scan, scanner, verifier)?;
         }
@@ -457,6 +469,9 @@ impl<F: FileSystem> StorageNode<F> {
             let items = verifier.confirm_item(&mut digester, item);
             let items = items.map_err(|_| ReadError::Unreadable)?;
             let is_compared = !verifier.candidates.is_empty();
+            if is_from_hot_copy && !is_compared {
+                return Err(ReadError::Unreadable);
+            }
             if is_end && is_compared && *verifier.selection == ReadSelection::ALL {
                 self.engine.confirm_slot(&state);
             }
@@ -523,14 +538,22 @@ impl<F: FileSystem> StorageNode<F> {
             return Err(ReadError::TooOld);
         }
         _ = writer.add_item(ReadItem::Digests(Vec::new()));
+        if let Some(items) = snapshot.find_stored_digests(scan.selection) {
+            _ = items.into_iter().try_for_each(|item| writer.add_item(item));
+            return Ok(());
+        }
         writer.send_response(false);
+        // The next key's first response carries this one's digest.
+        let is_one_key = snapshot.is_from_hot_copy();
         let (mut digester, mut result) = (ItemDigester::new(self.hasher, selection), Ok(()));
         let scan_result = scanner.scan_snapshot(snapshot, scan, &mut |item| {
             match digester.add_item(&item) {
                 Ok(digests) if digests.is_empty() => {}
                 Ok(digests) => {
                     writer.add_item(ReadItem::Digests(digests))?;
-                    writer.send_response(false);
+                    if !is_one_key {
+                        writer.send_response(false);
+                    }
                 }
                 Err(error) => {
                     result = Err(error);

@@ -11,7 +11,7 @@ use tercet_engine::fs::{LocalFileSystem, PAGE_SIZE, ReleaseQueue};
 use tercet_engine::{Engine, Pacer, Result};
 
 use super::disk::Disk;
-use super::{Server, read_clock, scrub};
+use super::{Server, hot_copies, read_clock, scrub};
 use crate::scheduler::{Flow, Foreground};
 
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -143,6 +143,9 @@ pub(super) fn spawn_threads(server: &Arc<Server>) -> io::Result<()> {
         thread::sleep(server.config.scrub_interval.min(MAX_CONFIRMATION_INTERVAL));
         scrub::confirm_slots(server);
         Ok(true)
+    })?;
+    spawn_task(server, "hot-copies", hot_copies::PLAN_INTERVAL, |server| {
+        hot_copies::update_copies(server).map(|()| false)
     })?;
     spawn_task(server, "disputes", scrub::RECHECK_INTERVAL, |server| {
         scrub::recheck_slots(server);

@@ -152,10 +152,12 @@ impl Collector for NodeCollector {
             ("wal_written_bytes", "Bytes written to the WAL", engine.wal_written_bytes_total),
             ("run_written_bytes", "Bytes written to run files", engine.run_written_bytes_total),
             ("run_read_bytes", "Bytes read from run files", engine.run_read_bytes_total),
+            ("hot_copy_reads", "Keys read from the copies of hot keys", engine.hot_copy_read_count),
             ("flushes", "Memtable flushes", engine.flush_count),
             ("merges", "Merges of runs", engine.merge_count),
             ("checkpoints", "Checkpoint steps", engine.checkpoint_count),
         ];
+        let [copyable_count, uncopied_count] = server.node.get_hot_key_counts();
         let unconfirmed_slots = server.node.engine().measure_unconfirmed_slots();
         #[rustfmt::skip]
         let gauges = [
@@ -173,6 +175,9 @@ impl Collector for NodeCollector {
             ("memtable_bytes", "Bytes of records in memory", engine.memtable_bytes),
             ("wal_bytes", "Size of the WAL", engine.wal_bytes),
             ("run_bytes", "Size of the run files", engine.run_bytes),
+            ("hot_copy_bytes", "Size of the files with copies of hot keys", engine.hot_copy_bytes),
+            ("copyable_hot_keys", "Hot keys that those files should have", copyable_count),
+            ("uncopied_hot_keys", "Those that they lack", uncopied_count),
             ("index_bytes", "Memory of the run files' indexes", engine.index_bytes),
             ("removed_bytes", "Space of removed files that is not free yet", server.background.release_queue.get_queued_bytes()),
             ("run_files", "Number of run files", engine.run_file_count),

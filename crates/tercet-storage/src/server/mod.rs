@@ -17,6 +17,7 @@ mod disk;
 mod fetch;
 #[cfg(test)]
 mod golden_tests;
+mod hot_copies;
 mod lease;
 mod mark_file;
 mod metrics;

@@ -100,6 +100,8 @@ pub(super) struct PeerStreams<'a> {
     failed_peers: BTreeSet<NodeId>,
     start_time: Instant,
     hedge_count: usize,
+    /// The least index in [`HEDGE_DELAYS`] for a peer that has begun to answer.
+    min_answering_index: usize,
     slow_disk_peers: BTreeSet<NodeId>,
     wait_durations: BTreeMap<NodeId, Duration>,
 }
@@ -115,6 +117,7 @@ impl<'a> PeerStreams<'a> {
             failed_peers,
             start_time: Instant::now(),
             hedge_count: 0,
+            min_answering_index: 0,
             slow_disk_peers: BTreeSet::new(),
             wait_durations,
         }
@@ -123,6 +126,11 @@ impl<'a> PeerStreams<'a> {
     /// For a read that nothing waits for. Each change of peers wastes what the first has read ahead.
     pub fn skip_early_hedges(&mut self) {
         self.hedge_count = HEDGE_DELAYS.len() - 1;
+    }
+
+    /// For a read that saturates all three disks. Only a silent peer is left early.
+    pub fn skip_early_disk_hedges(&mut self) {
+        self.min_answering_index = HEDGE_DELAYS.len() - 1;
     }
 
     fn get_remaining_wait(&self, peer: NodeId, min_wait: Duration) -> Duration {
@@ -242,7 +250,8 @@ impl PeerReader for PeerStreams<'_> {
             let alternative = alternative.filter(|&other| {
                 self.is_available(other) && !self.slow_disk_peers.contains(&other)
             });
-            let hedge_delay = alternative.and(HEDGE_DELAYS.get(self.hedge_count));
+            let min_index = if stream.request.is_none() { self.min_answering_index } else { 0 };
+            let hedge_delay = alternative.and(HEDGE_DELAYS.get(self.hedge_count.max(min_index)));
             let (wait_start, can_hedge) = (Instant::now(), hedge_delay.is_some());
             let max_wait =
                 hedge_delay.map_or(Duration::MAX, |&delay| self.get_remaining_wait(peer, delay));

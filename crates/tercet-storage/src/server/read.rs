@@ -253,6 +253,8 @@ fn serve_stream(
     let mut peers = PeerStreams::new(&server, peer_class, pacer.clone());
     if create_flow(peer_class) == Flow::Snapshot {
         peers.skip_early_hedges();
+    } else if matches!(request.operation, ReadOperation::ScanRanges { .. }) {
+        peers.skip_early_disk_hedges();
     }
     server.node.serve_paced_read(request, pacer, Some(&mut peers), send);
 }

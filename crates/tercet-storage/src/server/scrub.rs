@@ -33,7 +33,7 @@ const OPTIONAL_CONFIRMATION_BYTES: u64 = 32 << 20;
 /// One thread has one read in flight, and waits for its peer between two batches.
 const CONFIRMATION_THREAD_COUNT: usize = 6;
 
-fn create_pacer(server: &Server, flow: Flow) -> Pacer {
+pub(super) fn create_pacer(server: &Server, flow: Flow) -> Pacer {
     let disk = server.disk.clone();
     Pacer::from_delay(move |byte_count| {
         disk.pace_transfer(flow, byte_count);
@@ -94,6 +94,8 @@ pub(super) fn recheck_slots(server: &Server) {
     if suspect_slots.is_empty() {
         return;
     }
+    // The difference may be in a hot copy, which the comparison does not read.
+    suspect_slots.iter().for_each(|&slot| server.node.engine().discard_hot_copy(slot));
     for (mut comparison, slots) in plan_comparisons(server, |slot| suspect_slots.contains(slot)) {
         for slot in slots {
             let is_decided = (0..comparison.peers.len()).any(|_| {

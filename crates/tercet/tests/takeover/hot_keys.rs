@@ -2,23 +2,51 @@
 
 use std::ops::Range;
 
+use tercet_controller_client::ControllerClient;
+use tercet_data::{KeyHasher, get_hash_prefix};
+use tercet_net::Network;
 use tercet_resp::Value;
 use tercet_testkit::{Cluster, ClusterBuilder, ClusterClient, NodeIndex, Role, wait_until};
 
 use super::cold_slots::read_metric;
-use super::{TIMEOUT, assert_partly_resident, make_key, make_value, send_commands, write_strings};
+use super::{
+    KEY_COUNT, TIMEOUT, assert_partly_resident, make_key, make_value, send_commands, write_strings,
+};
 
-const HOT_KEYS: Range<usize> = 0..60;
+pub(super) const HOT_KEYS: Range<usize> = 0..60;
+const MANY_KEYS: Range<usize> = 0..300;
 
-/// Loading the whole slot takes 12 s, and its hot keys 1 s.
-fn start_with_strings(builder: ClusterBuilder) -> (Cluster, ClusterClient) {
-    let cluster = builder.env("TERCET_MAX_LOAD_RATE", "1MB").start();
+/// With it, loading `HOT_KEYS` takes 1 s.
+fn make_padding() -> String {
+    "-".repeat(16 << 10)
+}
+
+pub(super) fn read_hasher(cluster: &Cluster) -> KeyHasher {
+    KeyHasher::new(tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let addresses = cluster.get_addresses(Role::Controller);
+        ControllerClient::spawn(Network::default(), addresses).read_topology().await.hash_seed
+    }))
+}
+
+/// Only one key of a listed prefix is loaded, which about one in 75 hash seeds would show.
+fn has_prefix_collision(cluster: &Cluster) -> bool {
+    let hasher = read_hasher(cluster);
+    let get_prefix = |index| get_hash_prefix(hasher.hash_key(make_key(index).as_bytes()));
+    let prefixes = Vec::from_iter((0..KEY_COUNT).map(get_prefix));
+    MANY_KEYS.into_iter().any(|index| prefixes[index + 1..].contains(&prefixes[index]))
+}
+
+/// Loading the whole slot takes 12 s.
+pub(super) fn start_with_strings(builder: ClusterBuilder) -> (Cluster, ClusterClient) {
+    let builder = builder.env("TERCET_MAX_LOAD_RATE", "1MB");
+    let mut clusters = std::iter::repeat_with(|| builder.clone().start());
+    let cluster = clusters.find(|cluster| !has_prefix_collision(cluster)).unwrap();
     let mut client = cluster.connect();
     write_strings(&mut client);
     (cluster, client)
 }
 
-fn send_to_keys(
+pub(super) fn send_to_keys(
     client: &mut ClusterClient,
     indexes: Range<usize>,
     command: &str,
@@ -50,15 +78,15 @@ pub(super) fn wait_for_restart_check(cluster: &Cluster) {
     });
 }
 
-fn wait_for_publication(cluster: &Cluster) {
+pub(super) fn wait_for_publication(cluster: &Cluster, key_count: usize) {
     wait_until("the owner to publish its hot keys", TIMEOUT, || {
-        sum_metric(cluster, "published_hot_keys") == HOT_KEYS.len() as u64
+        sum_metric(cluster, "published_hot_keys") == key_count as u64
     });
 }
 
 /// Returns the node that has answered.
 #[track_caller]
-fn assert_values(cluster: &Cluster, indexes: Range<usize>, suffix: &str) -> NodeIndex {
+pub(super) fn assert_values(cluster: &Cluster, indexes: Range<usize>, suffix: &str) -> NodeIndex {
     let mut client = cluster.connect();
     for index in indexes {
         let actual = client.call_until_success(["GET", &make_key(index)]);
@@ -68,7 +96,7 @@ fn assert_values(cluster: &Cluster, indexes: Range<usize>, suffix: &str) -> Node
 }
 
 #[track_caller]
-fn assert_no_fetch(cluster: &Cluster, node: NodeIndex) {
+pub(super) fn assert_no_fetch(cluster: &Cluster, node: NodeIndex) {
     assert_eq!(read_metric(cluster, node, "fetch_duration_seconds_count"), 0);
 }
 
@@ -122,11 +150,11 @@ fn keys_that_cool_and_are_rewritten_are_current_whether_or_not_they_are_hot_agai
 fn claimant_without_a_table_loads_the_hot_keys_first() {
     let (mut cluster, mut client) = start_with_strings(Cluster::builder().compute_nodes(1));
     send_to_keys(&mut client, HOT_KEYS, "GET", &[]);
-    wait_for_publication(&cluster);
+    wait_for_publication(&cluster, HOT_KEYS.len());
     cluster.restart(cluster.find_owner("slot"));
     assert!(client.call_until_success(["SET", "{slot}:new", "value"]).is_ok());
     // The claimant publishes only keys that it holds.
-    wait_for_publication(&cluster);
+    wait_for_publication(&cluster, HOT_KEYS.len());
     assert_no_fetch(&cluster, assert_values(&cluster, HOT_KEYS, ""));
     assert_partly_resident(&mut client.connect_to_owner("slot").unwrap());
 }
@@ -134,15 +162,16 @@ fn claimant_without_a_table_loads_the_hot_keys_first() {
 #[test]
 fn handoff_to_a_new_process_waits_for_the_hot_keys_and_only_for_those() {
     let (mut cluster, mut client) = start_with_strings(Cluster::builder().compute_nodes(1));
-    send_to_keys(&mut client, HOT_KEYS, "GET", &[]);
-    wait_for_publication(&cluster);
+    let padding = make_padding();
+    send_to_keys(&mut client, HOT_KEYS, "APPEND", &[&padding]);
+    wait_for_publication(&cluster, HOT_KEYS.len());
     let (owner, target) = (cluster.find_owner("slot"), cluster.add_node(Role::Compute, "b"));
     wait_until("the target to register", TIMEOUT, || {
         cluster.read_log(target).contains("registered")
     });
     cluster.terminate(owner);
     cluster.wait_for_exit(owner);
-    assert_eq!(assert_values(&cluster, HOT_KEYS, ""), target);
+    assert_eq!(assert_values(&cluster, HOT_KEYS, &padding), target);
     assert_no_fetch(&cluster, target);
     assert_partly_resident(&mut cluster.connect().connect_to_owner("slot").unwrap());
 }
@@ -153,15 +182,16 @@ fn added_node_holds_the_hot_keys_of_its_share_when_it_gets_it() {
     let mut cluster = builder.env("TERCET_MAX_LOAD_RATE", "1MB").start();
     let mut client = cluster.connect();
     let keys = Vec::from_iter(HOT_KEYS.map(|index| format!("key:{index}")));
+    let make_value = |key: &str| key.to_owned() + &make_padding();
     for key in &keys {
-        assert!(client.call(["SET", key, key]).is_ok());
+        assert!(client.call(["SET", key, &make_value(key)]).is_ok());
         client.call(["GET", key]);
     }
-    wait_for_publication(&cluster);
+    wait_for_publication(&cluster, HOT_KEYS.len());
     let new_node = cluster.add_node(Role::Compute, "b");
     wait_until("the new node to serve keys", TIMEOUT, || {
         for key in &keys {
-            assert_eq!(client.call_until_success(["GET", key]).as_str(), Some(&**key));
+            assert_eq!(client.call_until_success(["GET", key]).as_str(), Some(&*make_value(key)));
         }
         keys.iter()
             .any(|key| client.find_owner_address(key).unwrap() == cluster.node(new_node).address)
@@ -172,9 +202,9 @@ fn added_node_holds_the_hot_keys_of_its_share_when_it_gets_it() {
 #[test]
 fn restart_check_waits_until_a_restarted_successor_holds_its_hot_keys() {
     // The hot keys take 5 s to load, and the successor's own slots have none.
-    const MANY_KEYS: Range<usize> = 0..300;
-    let (mut cluster, mut client) = start_with_strings(Cluster::builder());
-    send_to_keys(&mut client, MANY_KEYS, "GET", &[]);
+    let builder = Cluster::builder().env("TERCET_HOT_SET_PERCENT", "100");
+    let ((mut cluster, mut client), padding) = (start_with_strings(builder), make_padding());
+    send_to_keys(&mut client, MANY_KEYS, "APPEND", &[&padding]);
     wait_for_successor(&cluster, MANY_KEYS.len());
     let is_successor = |&node: &NodeIndex| read_metric(&cluster, node, "followed_hot_keys") > 0;
     let successor = cluster.find_nodes(Role::Compute).into_iter().find(is_successor).unwrap();
@@ -184,7 +214,7 @@ fn restart_check_waits_until_a_restarted_successor_holds_its_hot_keys() {
     });
     wait_for_restart_check(&cluster);
     cluster.kill(cluster.find_owner("slot"));
-    let owner = assert_values(&cluster, MANY_KEYS, "");
+    let owner = assert_values(&cluster, MANY_KEYS, &padding);
     assert!(read_metric(&cluster, owner, "fetch_duration_seconds_count") <= 3);
 }
 

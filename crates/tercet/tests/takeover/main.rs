@@ -2,6 +2,7 @@
 
 mod clocks;
 mod cold_slots;
+mod hot_copies;
 mod hot_keys;
 mod random_commands;
 mod resizing;

@@ -7,15 +7,13 @@ use std::collections::HashMap;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tercet_controller_client::ControllerClient;
-use tercet_data::{KeyHasher, get_hash_prefix};
-use tercet_net::Network;
+use tercet_data::get_hash_prefix;
 use tercet_resp::Value;
 use tercet_testkit::{
     Cluster, ClusterBuilder, ClusterClient, Connection, ReferenceServer, Role, wait_until,
 };
 
-use super::hot_keys::{sum_metric, wait_for_restart_check};
+use super::hot_keys::{read_hasher, sum_metric, wait_for_restart_check};
 use super::{TIMEOUT, make_key};
 
 const KEY_COUNT: usize = 2400;
@@ -62,11 +60,7 @@ fn read_variable(name: &str, default: u64) -> u64 {
 }
 
 fn generate_keys(cluster: &Cluster) -> Vec<String> {
-    let hash_seed = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let addresses = cluster.get_addresses(Role::Controller);
-        ControllerClient::spawn(Network::default(), addresses).read_topology().await.hash_seed
-    });
-    let (hasher, mut keys_by_prefix) = (KeyHasher::new(hash_seed), HashMap::new());
+    let (hasher, mut keys_by_prefix) = (read_hasher(cluster), HashMap::new());
     let find_collision = |key: String| {
         let prefix = get_hash_prefix(hasher.hash_key(key.as_bytes()));
         match keys_by_prefix.remove(&prefix) {

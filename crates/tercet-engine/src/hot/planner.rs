@@ -1,0 +1,124 @@
+//! Decides which slots have a hot copy, and divides their updates into batches.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tercet_log::Slot;
+use tercet_log::message::HotKeyList;
+
+use super::{HotCopy, HotKeyLists};
+use crate::engine::Engine;
+use crate::error::Result;
+use crate::fs::FileSystem;
+use crate::run::Section;
+
+/// An update is assumed to rewrite this fraction of a copy, beside the keys that it lacks.
+const CHANGED_SHARE_DIVISOR: u64 = 16;
+/// Batches run concurrently, so each is smaller than a compaction step.
+const BATCHES_PER_STEP: u64 = 2;
+/// A copy stays until its slot is smaller by this factor than a new one requires.
+const HYSTERESIS_FACTOR: f64 = 1.5;
+
+#[derive(Default)]
+pub struct HotCopyPlan {
+    pub batches: Vec<HotCopyBatch>,
+    /// The listed keys of the slots that should have a copy.
+    pub listed_count: u64,
+    /// Those that the copies lack.
+    pub missing_count: u64,
+}
+
+/// Slots whose updates share their files.
+pub struct HotCopyBatch {
+    pub(super) lists: Vec<Arc<HotKeyList>>,
+    /// The files that are mostly dead, whose keys are rewritten.
+    pub(super) sparse_ids: Arc<BTreeSet<u64>>,
+}
+
+fn count_missing_keys<F: FileSystem>(
+    list: &HotKeyList,
+    copy: Option<&HotCopy<F>>,
+    sections: &[Section<F>],
+) -> u64 {
+    // The first section has no filter, so it outdates all entries that precede its end.
+    let is_missing = |&&prefix: &&u32| {
+        let entry = copy.and_then(|copy| copy.find_entry(prefix));
+        entry.is_none_or(|entry| entry.lsn < sections[0].last_lsn)
+    };
+    list.hash_prefixes.iter().filter(is_missing).count() as u64
+}
+
+impl<F: FileSystem> Engine<F> {
+    /// Plans the updates that make the copies match `lists`, and discards those that no longer save
+    /// time. No batch of an earlier plan may be running.
+    pub fn plan_hot_copies(&self, lists: &HotKeyLists) -> Result<HotCopyPlan> {
+        let shared = &self.shared;
+        let budget_bytes = self.measure_hot_copy_budget()?;
+        let mut slots = BTreeSet::from_iter(self.get_copied_lists().into_keys());
+        slots.extend(lists.keys());
+        let sparse_ids = Arc::new(self.find_sparse_files(&slots));
+        let (mut plan, mut batch_bytes) = (HotCopyPlan::default(), u64::MAX);
+        for slot in slots {
+            let data = shared.slots.lock_sections(slot);
+            let list = lists.get(&slot).filter(|list| {
+                let sizes = data.sections().iter().map(|next| next.contents().uncompressed_bytes);
+                let factor = if data.hot_copy.is_some() { HYSTERESIS_FACTOR } else { 1.0 };
+                let is_useful =
+                    shared.config.copies_all_hot_keys || list.is_worth_copying(sizes.sum(), factor);
+                is_useful && !data.sections().is_empty() && !data.is_corrupt && budget_bytes > 0
+            });
+            let Some(list) = list else {
+                drop(data);
+                self.discard_hot_copy(slot);
+                continue;
+            };
+            let (sections, copy) = (data.sections().to_vec(), data.hot_copy.clone());
+            drop(data);
+            let listed_count = list.hash_prefixes.len() as u64;
+            let missing_count = count_missing_keys(list, copy.as_deref(), &sections);
+            plan.listed_count += listed_count;
+            plan.missing_count += missing_count;
+            let is_current = copy.is_some_and(|copy| {
+                let mut stored = copy.parts.iter().chain([&copy.stored_index]);
+                copy.list.hash_prefixes == list.hash_prefixes
+                    && copy.stored_index.last_lsn == sections[sections.len() - 1].last_lsn
+                    && stored.all(|section| !sparse_ids.contains(&section.run.id))
+            });
+            if is_current && missing_count == 0 {
+                continue;
+            }
+            if batch_bytes >= shared.config.compaction_step_bytes / BATCHES_PER_STEP {
+                plan.batches
+                    .push(HotCopyBatch { lists: Vec::new(), sparse_ids: sparse_ids.clone() });
+                batch_bytes = 0;
+            }
+            plan.batches.last_mut().expect("a batch was added").lists.push(list.clone());
+            let key_bytes = list.memory_bytes / listed_count.max(1);
+            batch_bytes = batch_bytes
+                .saturating_add(key_bytes * missing_count)
+                .saturating_add(list.memory_bytes / CHANGED_SHARE_DIVISOR);
+        }
+        Ok(plan)
+    }
+
+    fn find_sparse_files(&self, slots: &BTreeSet<Slot>) -> BTreeSet<u64> {
+        let mut live_bytes = BTreeMap::<u64, u64>::new();
+        for &slot in slots {
+            let Some(copy) = self.shared.slots.lock_sections(slot).hot_copy.clone() else {
+                continue;
+            };
+            let index = (&copy.stored_index, copy.stored_index.contents().uncompressed_bytes);
+            for (section, byte_count) in
+                copy.parts.iter().zip(copy.count_live_bytes()).chain([index])
+            {
+                *live_bytes.entry(section.run.id).or_default() += byte_count;
+            }
+        }
+        let runs = self.shared.hot_files.runs.lock();
+        let sparse_runs = runs.iter().filter(|run| {
+            let sizes = run.directory.iter().map(|(_, contents)| contents.uncompressed_bytes);
+            2 * live_bytes.get(&run.id).copied().unwrap_or(0) < sizes.sum()
+        });
+        sparse_runs.map(|run| run.id).collect()
+    }
+}

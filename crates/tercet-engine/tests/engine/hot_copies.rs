@@ -1,0 +1,214 @@
+//! The cost, space and recovery of hot copies. `randomized.rs` compares their contents with the model.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use tercet_data::effect::DigestBuilder;
+use tercet_data::{FINGERPRINT_BITS, get_hash_prefix};
+use tercet_engine::fs::{AlignedBuffer, File, FileSystem, PAGE_SIZE};
+use tercet_engine::{EngineConfig, HotKeyLists, Pacer, Result, ScanRequest, Selection};
+use tercet_log::message::{HotKeyList, KeyDigest, ReadItem};
+use tercet_log::{HashRange, Lsn, Slot};
+use tercet_simdisk::{SimulatedDisk, SimulatedFileSystem};
+
+use crate::support::*;
+
+type Node = TestNode<SimulatedFileSystem>;
+
+const KEY_COUNT: u64 = 4000;
+const VALUE_BYTES: u64 = 5000;
+
+pub fn create_list(slot: Slot, key_hashes: impl Iterator<Item = u64>) -> Arc<HotKeyList> {
+    let hash_prefixes = Vec::from_iter(BTreeSet::from_iter(key_hashes.map(get_hash_prefix)));
+    let memory_bytes = hash_prefixes.len() as u64 * VALUE_BYTES;
+    Arc::new(HotKeyList { slot, memory_bytes, hash_prefixes, ..HotKeyList::default() })
+}
+
+fn get_range(prefix: u32) -> HashRange {
+    HashRange::from_prefix(prefix.into(), FINGERPRINT_BITS)
+}
+
+/// Checks the keys and any stored digest of a prefix at an LSN. Returns whether a hot copy has supplied them.
+pub fn check_prefix(
+    node: &Node,
+    (slot, prefix, commit_lsn): (Slot, u32, Lsn),
+    expected: &Keyspace,
+) -> Result<bool> {
+    let mut scanner = node.engine.create_scanner(Pacer::default());
+    scanner.plan_ranges([(slot, get_range(prefix))].into_iter(), true);
+    let request =
+        ScanRequest { commit_lsn, ..create_request(slot, Selection::Range(get_range(prefix))) };
+    let snapshot = scanner.open_snapshot(&request)?;
+    let output = collect_scan(&mut scanner, request)?;
+    assert!(build_keyspace(&output.effects) == *expected, "wrong result of {request:?}");
+    if let Some([stored, _]) = snapshot.find_stored_digests(request.selection) {
+        let mut builder = DigestBuilder::new(0..=u64::MAX);
+        builder.add_effects(&output.effects).unwrap();
+        builder.finish_key();
+        let convert = |(key_hash, value)| KeyDigest { key_hash, value: Some(value) };
+        assert_eq!(stored, ReadItem::Digests(builder.drain_digests().map(convert).collect()));
+    }
+    let is_from_hot_copy = snapshot.is_from_hot_copy();
+    assert!(!(is_from_hot_copy && scanner.is_confirmed(&snapshot, request.selection)));
+    Ok(is_from_hot_copy)
+}
+
+fn create_config() -> EngineConfig {
+    EngineConfig { segment_bytes: 1 << 20, reserved_bytes: 1 << 20, ..EngineConfig::default() }
+}
+
+fn write_keys(node: &mut Node, indexes: Range<u64>, version: u64) {
+    let encode = |index: u64| {
+        encode_set(&index.to_string(), &generate_bytes(index + version, VALUE_BYTES as usize))
+    };
+    node.commit(0, indexes.map(encode)).unwrap();
+    node.flush();
+}
+
+fn create_node(disk: &SimulatedDisk) -> Node {
+    let mut node = Node::open(disk.mount(), create_config()).unwrap();
+    write_keys(&mut node, 0..KEY_COUNT, 0);
+    node
+}
+
+fn list_keys(indexes: Range<u64>) -> Arc<HotKeyList> {
+    create_list(0, indexes.map(|index| HASHER.hash_key(index.to_string().as_bytes())))
+}
+
+fn update_copies(node: &Node, list: &Arc<HotKeyList>) {
+    let plan = node.engine.plan_hot_copies(&HotKeyLists::from([(0, list.clone())])).unwrap();
+    for batch in &plan.batches {
+        node.engine.update_hot_copies(batch, &mut drop).unwrap();
+    }
+    node.engine.release_hot_copy_space().unwrap();
+}
+
+/// Reads the listed keys, compares them with a scan, and returns the number and size of the disk reads.
+fn read_keys(node: &Node, list: &HotKeyList) -> Result<[u64; 2]> {
+    let totals = Arc::new([0, 0].map(AtomicU64::new));
+    let mut scanner = node.engine.create_scanner(Pacer::from_delay({
+        let totals = totals.clone();
+        move |byte_count| {
+            totals[0].fetch_add(1, Ordering::Relaxed);
+            totals[1].fetch_add(byte_count as u64, Ordering::Relaxed);
+        }
+    }));
+    let ranges = list.hash_prefixes.iter().map(|&prefix| get_range(prefix));
+    scanner.plan_ranges(ranges.clone().map(|range| (0, range)), true);
+    let mut effects = Vec::new();
+    for range in ranges {
+        let output = collect_scan(&mut scanner, create_request(0, Selection::Range(range)))?;
+        effects.extend(output.effects);
+    }
+    let mut expected = node.read_keyspace(0)?;
+    expected.retain(|key, _| list.hash_prefixes.contains(&get_hash_prefix(HASHER.hash_key(key))));
+    assert!(build_keyspace(&effects) == expected);
+    Ok(totals.each_ref().map(|total| total.load(Ordering::Relaxed)))
+}
+
+fn list_hot_files(disk: &SimulatedDisk) -> Vec<String> {
+    disk.mount().list().unwrap().into_iter().filter(|name| name.starts_with("hot-")).collect()
+}
+
+#[test]
+fn copy_needs_few_reads_after_writes_a_checkpoint_and_a_restart() {
+    let disk = SimulatedDisk::new(0);
+    let (mut node, list) = (create_node(&disk), list_keys(0..200));
+    assert!(read_keys(&node, &list).unwrap()[0] > 100);
+    update_copies(&node, &list);
+    let check_cost = |node: &Node| {
+        let [read_count, read_bytes] = read_keys(node, &list).unwrap();
+        assert!(read_count <= 20, "read_count {read_count}");
+        assert!(read_bytes < list.memory_bytes * 3 / 2, "read_bytes {read_bytes}");
+    };
+    check_cost(&node);
+    write_keys(&mut node, 190..220, 1);
+    check_cost(&node);
+    update_copies(&node, &list);
+    let checkpoint_count = node.engine.get_statistics().checkpoint_count;
+    write_keys(&mut node, 200..KEY_COUNT, 2);
+    assert!(node.engine.get_statistics().checkpoint_count > checkpoint_count);
+    check_cost(&node);
+
+    update_copies(&node, &list);
+    disk.lose_power();
+    let node = Node::open(disk.mount(), create_config()).unwrap();
+    assert_eq!(node.engine.get_copied_lists()[&0], list);
+    check_cost(&node);
+}
+
+#[test]
+fn changing_list_keeps_the_copy_dense_and_rewrites_few_keys() {
+    let node = create_node(&SimulatedDisk::new(0));
+    let initial_bytes = node.engine.get_statistics().run_written_bytes_total;
+    for start in (0..2000).step_by(20) {
+        let list = list_keys(start..start + 300);
+        update_copies(&node, &list);
+        assert!(node.engine.get_statistics().hot_copy_bytes < 2 * list.memory_bytes);
+        assert!(read_keys(&node, &list).unwrap()[0] <= 30);
+    }
+    let written_bytes = node.engine.get_statistics().run_written_bytes_total - initial_bytes;
+    assert!(written_bytes < 2 * 2300 * VALUE_BYTES, "written_bytes {written_bytes}");
+}
+
+#[test]
+fn slot_that_is_mostly_hot_or_has_no_list_has_no_copy() {
+    let disk = SimulatedDisk::new(0);
+    let node = create_node(&disk);
+    for (key_count, has_copy) in [(3000, false), (200, true), (0, false)] {
+        update_copies(&node, &list_keys(0..key_count));
+        assert_eq!(!list_hot_files(&disk).is_empty(), has_copy, "{key_count} keys");
+    }
+}
+
+#[test]
+fn copies_give_way_before_the_disk_counts_as_full() {
+    let disk = SimulatedDisk::new(0);
+    let node = create_node(&disk);
+    disk.set_capacity(1 << 30);
+    let measure_surplus = || node.engine.measure_free_space().unwrap().surplus_bytes;
+    let (surplus_bytes, list) = (measure_surplus(), list_keys(0..200));
+    update_copies(&node, &list);
+    assert_eq!((measure_surplus(), list_hot_files(&disk).len()), (surplus_bytes, 1));
+    disk.set_capacity((1 << 30) - surplus_bytes + 2 * list.memory_bytes);
+    node.engine.release_hot_copy_space().unwrap();
+    assert!(list_hot_files(&disk).is_empty() && !node.engine.is_disk_full().unwrap());
+    read_keys(&node, &list).unwrap();
+}
+
+#[test]
+fn damaged_copy_is_discarded_and_leaves_its_slot_intact() {
+    let disk = SimulatedDisk::new(0);
+    let (node, list) = (create_node(&disk), list_keys(0..200));
+    update_copies(&node, &list);
+    let file = disk.mount().open(&list_hot_files(&disk)[0]).unwrap();
+    file.write_direct(0, &AlignedBuffer::new(PAGE_SIZE)[..PAGE_SIZE]).unwrap();
+    assert!(read_keys(&node, &list).is_err());
+    assert!(node.engine.get_corrupt_slots().is_empty());
+    read_keys(&node, &list).unwrap();
+    update_copies(&node, &list);
+    assert!(read_keys(&node, &list).unwrap()[0] <= 20);
+}
+
+/// An earlier release ignores the copies, also when it quarantines all other files.
+#[test]
+fn copy_of_another_directory_is_removed() {
+    let disk = SimulatedDisk::new(0);
+    update_copies(&create_node(&disk), &list_keys(0..200));
+    let fs = disk.mount();
+    let names = list_hot_files(&disk);
+    names.iter().for_each(|name| fs.rename(name, &format!("kept-{name}")).unwrap());
+    let other_names = fs.list().unwrap().into_iter().filter(|name| !name.starts_with("kept-"));
+    other_names.for_each(|name| fs.remove(&name).unwrap());
+    let open_node = || {
+        let (engine, writer) =
+            tercet_engine::Engine::open(disk.mount(), create_config(), 2).unwrap();
+        Node { engine, writer }
+    };
+    write_keys(&mut open_node(), 0..KEY_COUNT, 1);
+    names.iter().for_each(|name| fs.rename(&format!("kept-{name}"), name).unwrap());
+    read_keys(&open_node(), &list_keys(0..200)).unwrap();
+    assert!(list_hot_files(&disk).is_empty());
+}
