@@ -5,6 +5,8 @@ loading, in equal turns for all classes. Compaction's reads were not paced at al
 
 ## Finding the limit without a long stall
 
+This is the first rule. [A later one](#hot-keys-at-the-volumes-bandwidth) replaced its reaction to a stall.
+
 If reads are evenly spaced and exceed the limit by a third, the stall is a quarter of the refill period. So the rate is approached from below, like a congestion window: from 100 reads and 4 MB per second, by 10% each 100 ms.
 
 | Choice | Reason |
@@ -48,6 +50,40 @@ With each storage node on one core beside two busy processes, on a loaded machin
 
 **What remains.** A disk that itself stalls for 20 ms three times a second, beside fetches that are most of its reads, still holds a scan at 2 MB/s in most seeds: the stalls could be the fetches' fault.
 A load that works one second in five gets 11% of the disk instead of 5%. A longer memory would help it, but the first reads after the end of a volume's burst credits would stall fetches for 100 ms.
+
+## Hot keys at the volume's bandwidth
+
+**Problem.** Contiguous hot keys can load in 6 s, but only at the whole bandwidth and from the first moment. The rule above needed 3.6 s to grow from 4 to 125 MB/s, and the fetches of the loading slots, which came first, left it 3%.
+
+A test program ran the scheduler with real threads and direct reads in a cgroup: six threads read 128 KiB for 6 s, beside 250 fetches per second, with no limit known. Three alternating runs each, on a busy machine:
+
+| Volume | Cold fetches per second | Share of the bandwidth before | Now | Now, after 0.5 s | Longest fetch of other slots, ms: before; now |
+|---|---|---|---|---|---|
+| 3,000 IOPS, 125 MB/s | 10,000 | 3% | 88 to 91% | 91 to 96% | 77; 71 |
+| The same | 0 | 27 to 35% | 92 to 94% | 99% | 41; 82 |
+| A tenth | 1,000 | 2 to 3% | 91 to 96% | 94 to 96% | 122; 73 |
+| A fiftieth | 200 | 6 to 17% | 93 to 94% | 92 to 94% | 250; 45 |
+| No limit; two cores with four busy loops | 0 | 35 to 46 MB/s | 760 to 910 MB/s | | 42; 32 |
+
+The cost is the second row: p99 of the fetches in those 6 s is 32 to 37 ms instead of 3 to 6. A volume's limit shows only in a stall, and one that saves allowance is exceeded by far before it stalls.
+
+| Change | Reason, or its own effect |
+|---|---|
+| Bulk reads of keys grow by 150% in 100 ms, and with each read instead of each window | 125 MB/s after 0.5 s. With 120% it took 0.6 s |
+| A stall lowers the rate only to 1.3 times the served one, and a limit needs three stalls at the same served rate | A false stall now costs little. The rate between two stalls is exact, since no allowance is left at either |
+| A read that another has overtaken is no stall | It recognizes a late thread directly, so past timer delays need count only by half |
+| No bulk read starts while one has been unanswered for 5 ms | At a fiftieth, six queued reads take 315 ms |
+| The fetches of loading slots get only what the hot keys' threads cannot catch up on | With plain priority, they took 7% of the bytes whenever a thread was late. On busy cores: 88 to 91% before, and 95% now |
+| A rate accumulates for 20 ms, and a thread polls before it awaits its turn | On busy cores, each read had waited for two wake-ups: 53% before, and 83 to 86% now |
+| The spare rate needs two slow windows in a row during such loads, and uses the harmonic mean of the fetches | The stalls of the search, and late threads, had lowered it to 32 MB/s for seconds |
+
+| Rejected | Why |
+|---|---|
+| Start at 125 MB/s | It fits one volume, and stalls any smaller one for a whole period. Not built |
+| Blame the other rate for a stall below a known limit | Noise then produced false limits on reads: 1% of a fast disk in the model |
+| No memory of noise | With a stall of 20 ms every 100 ms, a fast disk kept 1 to 5% |
+
+**What remains.** A stall of 20 ms from another cause, twice a second, slows the growth: in the model the load then gets 83% on average and 70% at worst. The rate is 90% of a known limit at first, which the other slots' fetches share.
 
 ## A cold takeover
 

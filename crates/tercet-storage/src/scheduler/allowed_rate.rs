@@ -1,15 +1,16 @@
 //! Finds one limit of a volume, on reads or on their bytes (`journal/read-priorities.md`).
 //!
-//! At its limit a volume queues every read, and it gives no warning. The stall is in proportion to the
-//! excess, though. So the allowed rate starts low, grows in small steps while it is used up, and falls
-//! at the first stall. Near a limit that was found three times, it grows very slowly.
+//! At its limit a volume queues every read, and it gives no warning. But a late thread or a hiccup of
+//! the disk looks the same, so a stall alone proves nothing. A limit shows in the throughput: between
+//! its stalls the volume serves the same rate, although much more is allowed. The allowed rate
+//! therefore grows while it is used up, and falls below the served rate only once that has repeated.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use tercet_log::Time;
 
-use super::{MAX_DEBT, RateClock};
+use super::{MAX_CREDIT, RateClock, subtract_duration};
 
 pub const WINDOW: Duration = Duration::from_millis(100);
 /// The used rate is measured over this many windows, and the current one.
@@ -17,62 +18,71 @@ const MEASURED_WINDOW_COUNT: u32 = 3;
 /// After this many idle windows, nothing changes any more.
 const MAX_IDLE_WINDOW_COUNT: u32 = 1000;
 const MIN_SHARE_OF_INITIAL_RATE: f64 = 0.2;
-const GROWTH_NEAR_LIMIT: f64 = 1.01;
-/// A rate that is not used proves nothing. In each window it falls by this factor, down to the tested
-/// rate, or to `MAX_HEADROOM` times the used one.
-const DECAY: f64 = 0.9;
-/// The tested rate outlasts a load's pauses, and halves in 7 s: a volume can run out of burst credits.
-const TESTED_RATE_DECAY: f64 = 0.99;
-const MAX_HEADROOM: f64 = 1.2;
-/// The multiples of a limit between which a rate is near it. A stall lowers the rate to the first.
-const NEAR_LIMIT: std::ops::Range<f64> = 0.8..1.25;
-/// A rate is a limit once it has stalled the disk this many more times in a row.
+/// Factors for each window: near a rate that has stalled the disk, and near a limit. A volume that
+/// refills its allowance every 100 ms stalls for about 35 ms when the first passes its limit.
+pub const CAUTIOUS_GROWTH: f64 = 1.1;
+const GROWTH_NEAR_LIMIT: f64 = 1.005;
+/// A rate that is not used proves nothing, and halves in 2 s.
+const DECAY: f64 = 0.965;
+/// After a stall, the allowed rate is at most this multiple of the served one.
+const PROBE_RATIO: f64 = 1.3;
+/// A stall is evidence of a limit if the allowed rate was this multiple of the served one.
+const MIN_EXCESS_RATIO: f64 = 1.2;
+/// The multiples of a rate between which another counts as equal.
+const EQUAL_RATIOS: std::ops::Range<f64> = 0.87..1.15;
+/// A served rate is a limit after this many more stalls at an equal rate.
 const MIN_REPETITION_COUNT: u32 = 2;
+/// One more stall lowers a limit to no less than this share, since it can have another cause.
+const MAX_LIMIT_DECREASE: f64 = 0.98;
+const SAFE_SHARE_OF_LIMIT: f64 = 0.9;
+/// A limit is measured so exactly that this share of it causes no stall.
+const MIN_STALLING_SHARE: f64 = 0.95;
+/// A volume's saved allowance lets the used rate exceed its limit by less than this factor.
+const DISPROVING_RATIO: f64 = 1.5;
+const STALL_LIFETIME: Duration = Duration::from_secs(3);
+/// An older limit is tested at once, since it may have been raised or mistaken.
+const LIMIT_TEST_INTERVAL: Duration = Duration::from_secs(15);
 const LIMIT_LIFETIME: Duration = Duration::from_hours(1);
-/// A limit was mistaken, or has been raised, once this multiple of it has been used.
-const DISPROVED_LIMIT_RATIO: f64 = 2.0;
-/// Below a true limit, the disk does not stall again for at least this long.
-const MIN_CALM_DURATION: Duration = Duration::from_millis(1500);
-/// Closer stalls count as one, since the used rate has hardly changed.
-const MIN_STALL_INTERVAL: Duration = Duration::from_millis(80);
-/// The first stalls of a series come at rates that the volume's saved allowance has inflated.
-const INFLATED_STALL_COUNT: u32 = 2;
-/// If a series continues at this share of its rate, it has another cause. The rate is then restored,
-/// and for a while only longer stalls count.
-const FUTILE_SHARE: f64 = 0.65;
+pub const DEMAND_DURATION: Duration = Duration::from_millis(300);
+/// A shorter stall below a limit has another cause, and for a while only longer ones count.
+const MAX_NOISE: Duration = Duration::from_millis(45);
 const NOISE_FACTOR: f64 = 1.25;
 const NOISE_DURATION: Duration = Duration::from_secs(10);
+/// Closer stalls count as one, since no rate can be measured between them.
+const MIN_STALL_INTERVAL: Duration = Duration::from_millis(80);
 
-/// Stalls with no calm period between them.
-#[derive(Default)]
-struct StallSeries {
-    stall_count: u32,
-    max_rate: f64,
-    max_latency: Duration,
+/// The last stall during which reads were waiting for the rate.
+#[derive(Clone, Copy)]
+struct Stall {
+    end_time: Time,
+    served_rate: f64,
+    repetition_count: u32,
+}
+
+impl Stall {
+    fn is_limit(self) -> bool {
+        self.repetition_count >= MIN_REPETITION_COUNT
+    }
 }
 
 #[derive(Default)]
 pub(super) struct AllowedRate {
     rate: f64,
     initial_rate: f64,
-    /// The rate stays at least this high, unless a limit is known or the disk has stalled lately.
+    /// An unused rate stays at least this high, unless the disk has stalled lately.
     pub required_rate: f64,
-    /// The highest recent rate that the disk has served since its last stall.
-    tested_rate: f64,
     clock: RateClock,
     total: f64,
     /// The start of earlier windows and of the current one, with the total by then.
     windows: VecDeque<(Time, f64)>,
-    /// When the rate last delayed a read.
-    exhaustion_time: Option<Time>,
-    /// The time of the last decrease, and the used rate before it.
-    peak: Option<(Time, f64)>,
-    /// The peak is a limit until this time.
-    limit_deadline: Time,
-    repetition_count: u32,
-    series: StallSeries,
+    /// The ends of the stalls in those windows, with the totals by then.
+    stall_ends: VecDeque<(Time, f64)>,
+    stall: Option<Stall>,
+    demand_deadline: Time,
     /// Until that time, stalls up to that latency are ignored.
     noise: (Time, Duration),
+    /// Until this time the rate counts as used up, and grows by this factor in each window.
+    growth: (Time, f64),
 }
 
 impl AllowedRate {
@@ -85,134 +95,150 @@ impl AllowedRate {
         self.rate
     }
 
-    pub fn has_limit(&self, now: Time) -> bool {
-        now < self.limit_deadline
+    pub fn has_limit(&self) -> bool {
+        self.stall.is_some_and(Stall::is_limit)
     }
 
-    pub fn has_decreased_recently(&self, now: Time) -> bool {
-        self.peak.is_some_and(|(time, _)| now < time + MIN_CALM_DURATION)
+    /// Whether a limit is known or suspected.
+    pub fn has_stalled(&self) -> bool {
+        self.stall.is_some()
     }
 
-    pub fn get_wait(&self, now: Time) -> Duration {
-        self.clock.get_wait(now)
-    }
-
-    /// Raises the rate to just below the limit, if one is known.
-    pub fn skip_slow_start(&mut self, now: Time) {
-        if self.has_limit(now) {
-            self.rate = self.rate.max(self.get_safe_rate());
+    /// Returns the wait of a read that may start once the rate's clock has reached `due_time`.
+    pub fn poll_wait(&mut self, due_time: Time, now: Time) -> Duration {
+        let wait = self.clock.get_wait(due_time);
+        if !wait.is_zero() {
+            self.demand_deadline = now + DEMAND_DURATION;
         }
+        wait
     }
 
-    pub fn record_exhaustion(&mut self, now: Time) {
-        self.exhaustion_time = Some(now);
+    /// The rate has delayed a read, for which it may grow by the factor `growth` in each window.
+    pub fn record_exhaustion(&mut self, growth: f64, now: Time) {
+        if now >= self.growth.0 || growth >= self.growth.1 {
+            self.growth = (now + WINDOW, growth);
+        }
     }
 
     pub fn charge_units(&mut self, count: usize, now: Time) {
         // Reads that do not wait can exceed the rate for any time.
         self.clock.0 = self.clock.0.min(now + WINDOW);
-        self.clock.charge_units(count, self.rate, now);
+        self.clock.charge_units(count, self.rate, subtract_duration(now, MAX_CREDIT));
+        // Growth follows the use, so it pauses during a stall.
+        if now < self.growth.0 {
+            self.rate += count as f64 * self.get_growth(now).ln() / WINDOW.as_secs_f64();
+        }
+    }
+
+    fn get_growth(&self, now: Time) -> f64 {
+        let Some(stall) = self.stall else { return self.growth.1 };
+        let used_rate = self.measure_used_rate(now);
+        let is_current = stall.is_limit() && now < stall.end_time + LIMIT_TEST_INTERVAL;
+        match is_current && used_rate < stall.served_rate * EQUAL_RATIOS.end {
+            // Stalls that are too short to count must not let the rate run away.
+            _ if self.rate > used_rate * DISPROVING_RATIO => 1.0,
+            true => GROWTH_NEAR_LIMIT,
+            false => CAUTIOUS_GROWTH,
+        }
     }
 
     pub fn record_completion(&mut self, count: usize) {
         self.total += count as f64;
     }
 
+    fn measure_rate_since(&self, (start_time, total): (Time, f64), now: Time) -> f64 {
+        (self.total - total) / now.duration_since(start_time).max(MIN_STALL_INTERVAL).as_secs_f64()
+    }
+
     pub fn measure_used_rate(&self, now: Time) -> f64 {
-        let (start_time, total) = self.windows[0];
-        (self.total - total) / now.duration_since(start_time).max(WINDOW).as_secs_f64()
+        self.measure_rate_since(self.windows[0], now)
     }
 
-    /// The used rate, or 0 if the disk has stalled while it was measured.
-    fn measure_tested_rate(&self, now: Time) -> f64 {
-        let has_stalled = self.peak.is_some_and(|(time, _)| time >= self.windows[0].0);
-        if has_stalled { 0.0 } else { self.measure_used_rate(now) }
+    fn is_below_limit(&self) -> bool {
+        self.stall.is_some_and(|stall| {
+            stall.is_limit() && self.rate < stall.served_rate * MIN_STALLING_SHARE
+        })
     }
 
-    /// `has_demand` says that more reads were ready than were allowed. Otherwise the used rate says
-    /// nothing about the disk.
-    pub fn handle_stall(&mut self, latency: Duration, has_demand: bool, now: Time) {
-        let had_limit = self.has_limit(now);
-        if (now < self.noise.0 && latency <= self.noise.1) || (had_limit && !has_demand) {
+    /// Call it when the volume's allowance may be empty, so that no reads catch up.
+    pub fn discard_credit(&mut self, now: Time) {
+        self.clock.0 = self.clock.0.max(now);
+    }
+
+    pub fn handle_stall(&mut self, latency: Duration, now: Time) {
+        let is_noise = now < self.noise.0 && latency <= self.noise.1;
+        let min_interval = latency.max(MIN_STALL_INTERVAL);
+        if is_noise || self.stall_ends.back().is_some_and(|&(time, _)| now < time + min_interval) {
             return;
         }
-        // The reads that have queued would use up the next allowance too.
-        self.clock.0 = self.clock.0.max(now + latency.min(MAX_DEBT));
-        if self.peak.is_some_and(|(time, _)| now < time + latency.max(MIN_STALL_INTERVAL)) {
+        // No allowance is left at a stall, so none inflates the rate since then.
+        let is_continued = !self.stall_ends.is_empty();
+        let start = *self.stall_ends.front().unwrap_or(&self.windows[0]);
+        self.stall_ends.push_back((now, self.total));
+        let min_rate = self.initial_rate * MIN_SHARE_OF_INITIAL_RATE;
+        let mut served_rate = self.measure_rate_since(start, now).max(min_rate);
+        // Unless more reads were ready than were allowed, the served rate says nothing about the disk.
+        if now >= self.demand_deadline {
+            self.rate = self.rate.min(self.get_idle_rate().max(served_rate * PROBE_RATIO));
             return;
         }
-        let (mut used_rate, is_early) =
-            (self.measure_used_rate(now), self.has_decreased_recently(now));
-        let old_rate = self.peak.map_or(0.0, |(_, rate)| rate);
-        let is_repeated =
-            has_demand && NEAR_LIMIT.contains(&(used_rate / old_rate)) && !(had_limit && is_early);
-        self.repetition_count = if is_repeated { self.repetition_count + 1 } else { 0 };
-        let is_limit = self.repetition_count >= MIN_REPETITION_COUNT;
-        self.limit_deadline = if is_limit { now + LIMIT_LIFETIME } else { now };
-        if !is_early {
-            self.series = StallSeries::default();
+        // Below a true limit the disk does not stall, once its queue has drained.
+        if self.is_below_limit() {
+            match latency < MAX_NOISE {
+                true if is_continued => return,
+                true => self.noise = (now + NOISE_DURATION, latency.mul_f64(NOISE_FACTOR)),
+                false => {}
+            }
+            self.stall = None;
         }
-        self.series.stall_count += 1;
-        if self.series.stall_count > INFLATED_STALL_COUNT {
-            self.series.max_rate = self.series.max_rate.max(used_rate);
-            self.series.max_latency = self.series.max_latency.max(latency);
-        }
-        if used_rate < self.series.max_rate * FUTILE_SHARE {
-            let StallSeries { max_rate, max_latency, .. } = std::mem::take(&mut self.series);
-            self.noise = (now + NOISE_DURATION, max_latency.mul_f64(NOISE_FACTOR));
-            (used_rate, self.limit_deadline, self.repetition_count) = (max_rate, now, 0);
-        } else if is_limit && !had_limit {
-            // Growth at the normal pace can pass the limit by much.
-            used_rate = used_rate.min(old_rate);
-        }
-        self.peak = Some((now, used_rate));
-        self.rate = self.get_safe_rate();
-        self.tested_rate = self.rate;
-        tracing::debug!(used_rate, is_limit, ?latency, "a read has stalled");
+        let is_equal = |stall: &Stall| EQUAL_RATIOS.contains(&(served_rate / stall.served_rate));
+        let repetition_count = match self.stall.filter(is_equal) {
+            Some(stall) if stall.is_limit() => {
+                served_rate = served_rate.max(stall.served_rate * MAX_LIMIT_DECREASE);
+                MIN_REPETITION_COUNT
+            }
+            Some(stall) if self.rate > served_rate * MIN_EXCESS_RATIO => stall.repetition_count + 1,
+            _ => 0,
+        };
+        let stall = Stall { end_time: now, served_rate, repetition_count };
+        let ratio = if stall.is_limit() { SAFE_SHARE_OF_LIMIT } else { PROBE_RATIO };
+        tracing::debug!(self.rate, served_rate, repetition_count, ?latency, "a read has stalled");
+        (self.stall, self.rate) = (Some(stall), self.rate.min(served_rate * ratio));
     }
 
-    fn get_safe_rate(&self) -> f64 {
-        let peak_rate = self.peak.map_or(f64::INFINITY, |(_, rate)| rate);
-        (peak_rate * NEAR_LIMIT.start).max(self.initial_rate * MIN_SHARE_OF_INITIAL_RATE)
+    /// The rate to which an unused one returns.
+    fn get_idle_rate(&self) -> f64 {
+        match self.stall {
+            Some(stall) if stall.is_limit() => stall.served_rate * SAFE_SHARE_OF_LIMIT,
+            Some(stall) => self.initial_rate.min(stall.served_rate),
+            None => self.initial_rate.max(self.required_rate),
+        }
     }
 
-    /// A rate that is used up grows by the factor `growth` in each window.
-    pub fn finish_windows(&mut self, growth: f64, now: Time) {
+    pub fn finish_windows(&mut self, now: Time) {
         let last_start = self.windows.back().expect("there is a current window").0;
         let count = now.duration_since(last_start).div_duration_f64(WINDOW) as u32;
         for index in count.saturating_sub(MAX_IDLE_WINDOW_COUNT)..count {
             let end_time = last_start + WINDOW * (index + 1);
-            self.tested_rate =
-                (self.tested_rate * TESTED_RATE_DECAY).max(self.measure_tested_rate(end_time));
-            self.rate = self.compute_next_rate(growth, end_time);
-            let max_rate = self.peak.map_or(0.0, |(_, rate)| rate * DISPROVED_LIMIT_RATIO);
-            if self.measure_used_rate(end_time) > max_rate {
-                self.limit_deadline = Time(0);
+            let used_rate = self.measure_used_rate(end_time);
+            self.stall.take_if(|stall| {
+                let lifetime = if stall.is_limit() { LIMIT_LIFETIME } else { STALL_LIFETIME };
+                end_time >= stall.end_time + lifetime
+                    || used_rate > stall.served_rate * DISPROVING_RATIO
+            });
+            let is_proven =
+                self.stall.is_some_and(|stall| stall.is_limit() && self.rate <= stall.served_rate);
+            if end_time >= self.growth.0 && !is_proven {
+                self.rate *= DECAY;
             }
+            // Fetches do not wait, and so can test a higher rate.
+            let tested_rate = if self.has_stalled() { 0.0 } else { used_rate };
+            self.rate = self.rate.max(tested_rate).max(self.get_idle_rate());
             self.windows.push_back((end_time, self.total));
             if self.windows.len() > MEASURED_WINDOW_COUNT as usize + 1 {
                 self.windows.pop_front();
             }
+            while self.stall_ends.pop_front_if(|(time, _)| *time < self.windows[0].0).is_some() {}
         }
-    }
-
-    fn compute_next_rate(&self, growth: f64, now: Time) -> f64 {
-        let (rate, used_rate) = (self.rate, self.measure_used_rate(now));
-        let limit = self.peak.filter(|_| self.has_limit(now)).map(|(_, rate)| rate);
-        let is_calm = self.peak.is_none_or(|(time, _)| now >= time + NOISE_DURATION);
-        let required_rate = if is_calm { self.required_rate } else { 0.0 };
-        let (grown_rate, min_rate) = match limit {
-            Some(limit) if rate < limit * NEAR_LIMIT.end => (
-                self.get_safe_rate().clamp(rate * GROWTH_NEAR_LIMIT, rate * growth),
-                self.get_safe_rate().min(self.initial_rate.max(self.required_rate)),
-            ),
-            _ => (rate * growth, self.initial_rate.min(rate * growth).max(required_rate)),
-        };
-        let rate = match self.exhaustion_time.is_some_and(|time| now <= time + WINDOW) {
-            true => grown_rate,
-            false => (used_rate * MAX_HEADROOM).max(self.tested_rate).clamp(rate * DECAY, rate),
-        };
-        // Fetches do not wait, and so can test a higher rate.
-        rate.max(min_rate).max(self.measure_tested_rate(now))
     }
 }

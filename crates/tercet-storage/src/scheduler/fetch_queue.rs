@@ -81,12 +81,13 @@ impl<T> FetchQueue<T> {
     /// after [`Self::get_retry_delay`].
     pub fn poll_read(&mut self, scheduler: &mut DiskScheduler, now: Time) -> Option<T> {
         (self.retry_delay, self.is_shedding) = (None, scheduler.can_shed_fetches(now));
-        let queue = self.waiting.iter_mut().find(|queue| !queue.is_empty());
-        let has_waiting_reads = queue.is_some();
+        let mut queues = self.waiting.iter_mut().zip([ReadClass::Demand, ReadClass::Recovery]);
+        let queue = queues.find(|(queue, _)| !queue.is_empty());
+        let waiting_class = queue.as_ref().map(|(_, class)| *class);
         if self.in_flight_count < self.max_in_flight_count
-            && let Some(queue) = queue
+            && let Some((queue, class)) = queue
         {
-            self.retry_delay = scheduler.poll_fetch_read(queue[0].byte_count, now);
+            self.retry_delay = scheduler.poll_fetch_read(class, queue[0].byte_count, now);
             if self.retry_delay.is_none() {
                 self.in_flight_count += 1;
                 return queue.pop_front().map(|next| next.read);
@@ -99,13 +100,13 @@ impl<T> FetchQueue<T> {
             (self.period_duration, self.period_read_count) = (Duration::ZERO, 0);
             self.measured_rates = [f64::INFINITY; 2];
         }
-        if self.has_backlog || has_waiting_reads {
+        if self.has_backlog || waiting_class.is_some() {
             self.backlog_time = now;
         }
-        self.has_backlog = has_waiting_reads;
-        if self.has_backlog {
+        self.has_backlog = waiting_class.is_some();
+        if let Some(class) = waiting_class {
             let delay = self.retry_delay.unwrap_or_default();
-            scheduler.read_limit.record_fetch_backlog(now + delay);
+            scheduler.read_limit.record_fetch_backlog(class, delay, now);
         }
         None
     }

@@ -29,6 +29,8 @@ use tercet_log::message::ReadClass;
 const MEGABYTE: f64 = 1e6;
 /// Unused rate accumulates for this long, which covers the time between two transfers.
 const BURST_DURATION: Duration = Duration::from_millis(2);
+/// It accumulates for this long where threads that wake up late must still reach the rate.
+const MAX_CREDIT: Duration = Duration::from_millis(20);
 /// A waiting transfer is polled at least this often, since rates and competitors change.
 const MAX_WAIT: Duration = Duration::from_millis(10);
 /// Floors can exceed a shared rate, and must leave no longer debt than this.
@@ -91,11 +93,13 @@ pub enum Flow {
 
 impl Flow {
     pub const COUNT: usize = 20;
-    const PRIORITY_COUNT: usize = 11;
+    const PRIORITY_COUNT: usize = 12;
+    /// For the fetches of loading slots, while their hot keys are read in bulk.
+    const DEFERRED_FETCH_PRIORITY: usize = 3;
     /// A copy has one of these priorities for half of the disk, since the other loads can last for
     /// hours. The first applies while slots have only two replicas.
-    const REPAIR_SHARE_PRIORITY: usize = 3;
-    const MOVE_SHARE_PRIORITY: usize = 6;
+    const REPAIR_SHARE_PRIORITY: usize = 4;
+    const MOVE_SHARE_PRIORITY: usize = 7;
 
     /// The result is less than [`Self::COUNT`].
     pub fn get_index(self) -> usize {
@@ -140,13 +144,13 @@ impl Flow {
         match (self, self.get_class()) {
             (_, ReadClass::Demand) => 1,
             (Self::Keys(_) | Self::Read(_), ReadClass::Recovery) => 2,
-            (Self::Keys(_), ReadClass::Planned) => 4,
+            (Self::Keys(_), ReadClass::Planned) => 5,
             // While a load grows, successors always have new hot keys, and the owners need relief.
-            (Self::Scan(_), ReadClass::Planned) => 5,
-            (Self::Keys(_), ReadClass::Maintenance) => 7,
-            (_, ReadClass::Recovery) => 8,
-            (_, ReadClass::Planned) => 9,
-            (_, ReadClass::Maintenance) => 10,
+            (Self::Scan(_), ReadClass::Planned) => 6,
+            (Self::Keys(_), ReadClass::Maintenance) => 8,
+            (_, ReadClass::Recovery) => 9,
+            (_, ReadClass::Planned) => 10,
+            (_, ReadClass::Maintenance) => 11,
         }
     }
 }
@@ -158,6 +162,10 @@ pub struct RateLimits {
     pub catch_up: f64,
     pub scrub: f64,
     pub core_count: f64,
+}
+
+fn subtract_duration(time: Time, duration: Duration) -> Time {
+    Time(time.0.saturating_sub(duration.as_nanos() as u64))
 }
 
 /// The time until which a rate is used up.
@@ -173,9 +181,14 @@ impl RateClock {
         self.0 = self.0.max(now) + Duration::from_secs_f64(count as f64 / rate);
     }
 
+    /// Charges one read to a floor, which reads beyond it put only briefly in debt.
+    fn charge_floor(&mut self, read_rate: f64, now: Time) {
+        self.0 = self.0.min(now + MAX_WAIT);
+        self.charge_units(1, read_rate, subtract_duration(now, MAX_CREDIT));
+    }
+
     /// For a rate that floors can exceed.
-    fn charge_shared_units(&mut self, count: usize, rate: f64, now: Time) {
-        self.charge_units(count, rate, now);
+    fn limit_debt(&mut self, now: Time) {
         self.0 = self.0.min(now + MAX_DEBT);
     }
 }
@@ -283,7 +296,8 @@ impl DiskScheduler {
 
     fn charge_operations(&mut self, count: usize, now: Time) {
         if let Some(rate) = self.operation_limit.get_rate(now) {
-            self.operation_clock.charge_shared_units(count, rate, now);
+            self.operation_clock.charge_units(count, rate, now);
+            self.operation_clock.limit_debt(now);
         }
     }
 
@@ -293,16 +307,22 @@ impl DiskScheduler {
     }
 
     /// Admits one read of a fetch, or else returns the time after which to call again.
-    fn poll_fetch_read(&mut self, byte_count: usize, now: Time) -> Option<Duration> {
+    fn poll_fetch_read(
+        &mut self,
+        class: ReadClass,
+        byte_count: usize,
+        now: Time,
+    ) -> Option<Duration> {
         // A limit on all operations covers the reads, and a second margin would only refuse more.
-        let is_paced = self.can_shed_fetches(now) && self.operation_limit.get_rate(now).is_none();
-        let wait = self.read_limit.get_fetch_wait(is_paced, now);
+        let is_paced = (class != ReadClass::Demand || self.can_shed_fetches(now))
+            && self.operation_limit.get_rate(now).is_none();
+        let wait = self.read_limit.get_fetch_wait(class, is_paced, now);
         let wait = wait.max(self.operation_clock.get_wait(now + FETCH_LEAD));
         if !wait.is_zero() {
             return Some(wait);
         }
         self.charge_operations(1, now);
-        self.read_limit.start_fetch_read(byte_count, now);
+        self.read_limit.start_fetch_read(class, byte_count, now);
         None
     }
 
@@ -388,16 +408,19 @@ impl DiskScheduler {
         if !wait.is_zero() {
             return Some(wait.min(MAX_WAIT));
         }
+        let is_urgent = flow.is_bulk_copy() || matches!(flow, Flow::Keys(_));
+        let start_time = if is_urgent { subtract_duration(now, MAX_CREDIT) } else { now };
         if floor_wait.is_zero() {
-            floor_clock.charge_units(byte_count, floor, now);
+            floor_clock.charge_units(byte_count, floor, start_time);
         }
         limit_clock.charge_units(byte_count, limit, now);
         let byte_count = byte_count.max(MIN_BULK_BYTES);
-        self.spare_clock.charge_shared_units(byte_count, spare_rate, now);
+        self.spare_clock.charge_units(byte_count, spare_rate, start_time);
+        self.spare_clock.limit_debt(now);
         let operation_count = byte_count.div_ceil(MAX_OPERATION_BYTES);
         self.operation_limit.record_operations(operation_count);
         self.charge_operations(operation_count, now);
-        self.spare_rate.record_transfer(byte_count, !floor_wait.is_zero(), flow.is_bulk_copy());
+        self.spare_rate.record_transfer(byte_count, !floor_wait.is_zero(), is_urgent);
         None
     }
 }

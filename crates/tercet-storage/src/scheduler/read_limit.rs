@@ -4,42 +4,48 @@
 //! These limits need not affect WAL writes, and can be below the floors of the flows, so neither the
 //! spare rate nor the operation limit finds them.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tercet_log::Time;
 use tercet_log::message::ReadClass;
 
-use super::allowed_rate::{AllowedRate, WINDOW};
+use super::allowed_rate::{AllowedRate, CAUTIOUS_GROWTH, DEMAND_DURATION};
 use super::wakeup_delay::WakeupDelays;
-use super::{Flow, MAX_WAIT, MEGABYTE, RateClock};
+use super::{Flow, MAX_CREDIT, MAX_WAIT, MEGABYTE, MIN_BULK_BYTES, RateClock, subtract_duration};
 
 const INITIAL_READ_RATE: f64 = 100.0;
 const INITIAL_BYTE_RATE: f64 = 4.0 * MEGABYTE;
 /// A stall counts against the byte rate if reads are larger than this on average. Cloud volumes have
 /// about this ratio between their limits.
 const MIN_LARGE_READ_BYTES: f64 = 40e3;
-/// Factors for each window. A volume that refills its allowance every 100 ms stalls for about 35 ms
-/// when a rate with `GROWTH` passes its limit.
-const GROWTH: f64 = 1.1;
+/// Factors for each window. With `GROWTH_FOR_HOT_KEYS`, a volume that refills its allowance every
+/// 100 ms stalls once for up to 80 ms if its limit is unknown.
 const GROWTH_FOR_RECOVERY: f64 = 1.2;
 const GROWTH_WITHOUT_FETCHES: f64 = 1.5;
+const GROWTH_FOR_HOT_KEYS: f64 = 2.5;
 const FETCH_IDLE_DURATION: Duration = Duration::from_secs(2);
-const DEMAND_DURATION: Duration = Duration::from_millis(300);
 /// A read is a stall if it takes this long, and `STALL_FACTOR` times as long as the fastest, besides
 /// the time for which its thread may have waited for a core.
 const MIN_STALL: Duration = Duration::from_millis(15);
 const STALL_FACTOR: u32 = 4;
+/// While a read has been unanswered for a time in this range, further bulk reads would only queue
+/// ahead of the fetches. The end covers a read that was admitted and then cancelled.
+const BLOCKING_SILENCE: Range<Duration> = Duration::from_millis(5)..Duration::from_millis(200);
 /// How much further than all other reads fetches may run ahead of the rates.
 const FETCH_LEAD: Duration = Duration::from_millis(10);
 /// A thread that was told to wait polls again within this much more time.
 const POLL_DELAY: Duration = Duration::from_millis(2);
-/// The share of the reads that each flow gets whatever its priority.
+/// The share of the rates that each flow gets whatever its priority.
 const MIN_SHARE: f64 = 0.01;
 /// The most of the byte rate that one flow gets ahead of its priority. Appends can need more than the
 /// disk has.
 const MAX_FLOOR_SHARE: f64 = 1.0 / 3.0;
 /// The share of the reads that fetches get even while floors exceed the rates.
 const MIN_FETCH_SHARE: f64 = 0.5;
+/// The shares of the reads and of the bytes that loading slots' fetches keep beside bulk reads of their
+/// hot keys. A fetch saves one request, and such a read saves hundreds.
+const LOADING_FETCH_SHARES: [f64; 2] = [0.25, 0.03];
 /// While fetches are refused, only scans can end the overload: one read has up to a thousand keys.
 /// With this share they use the bandwidth of a volume of 3,000 IOPS and 125 MB/s.
 const OVERLOAD_SCAN_SHARE: f64 = 1.0 / 3.0;
@@ -52,18 +58,22 @@ pub(super) struct ReadLimit {
     /// Of reads and of bytes.
     rates: [AllowedRate; 2],
     min_latency: Duration,
+    /// The first start of a read since the last completion.
+    unanswered_time: Option<Time>,
+    /// The latest start of any completed read.
+    answered_time: Time,
     pub wakeup_delays: WakeupDelays,
     /// By priority, until when a read waits for the rates.
     waiting_deadlines: [Time; Flow::PRIORITY_COUNT],
     /// By flow, the clock of the reads that need not wait.
     floor_clocks: [RateClock; Flow::COUNT],
     fetch_clock: RateClock,
+    loading_fetch_clock: RateClock,
     /// The disk's time that has gone to the flows with which copies share it, less that of copies.
     copy_credit_seconds: f64,
     /// The priority of a copy that has credit.
     pub copy_priority: usize,
-    /// Until these times, reads count as delayed, a recovery as delayed, and fetches as active.
-    demand_deadline: Time,
+    /// Until these times, bulk reads of a claimed slot's hot keys count as running, and fetches as active.
     recovery_deadline: Time,
     fetch_deadline: Time,
 }
@@ -73,13 +83,15 @@ impl ReadLimit {
         Self {
             rates: [INITIAL_READ_RATE, INITIAL_BYTE_RATE].map(|rate| AllowedRate::new(rate, now)),
             min_latency: Duration::from_secs(1),
+            unanswered_time: None,
+            answered_time: Time(0),
             wakeup_delays: WakeupDelays::default(),
             waiting_deadlines: Default::default(),
             floor_clocks: Default::default(),
             fetch_clock: RateClock::default(),
+            loading_fetch_clock: RateClock::default(),
             copy_credit_seconds: 0.0,
             copy_priority: Flow::MOVE_SHARE_PRIORITY,
-            demand_deadline: Time(0),
             recovery_deadline: Time(0),
             fetch_deadline: Time(0),
         }
@@ -96,34 +108,45 @@ impl ReadLimit {
     }
 
     fn finish_windows(&mut self, now: Time) {
-        let growth = if now >= self.fetch_deadline {
-            GROWTH_WITHOUT_FETCHES
-        } else if now < self.recovery_deadline {
-            GROWTH_FOR_RECOVERY
-        } else {
-            GROWTH
-        };
-        self.rates.iter_mut().for_each(|rate| rate.finish_windows(growth, now));
+        self.rates.iter_mut().for_each(|rate| rate.finish_windows(now));
     }
 
-    /// Returns the wait of a read that may run `lead` ahead of the rates for which `is_binding` holds.
+    fn select_growth(&self, flow: Flow, byte_count: usize, now: Time) -> f64 {
+        match flow {
+            Flow::Keys(_) if byte_count >= MIN_BULK_BYTES => GROWTH_FOR_HOT_KEYS,
+            _ if now >= self.fetch_deadline => GROWTH_WITHOUT_FETCHES,
+            _ if flow.get_class() == ReadClass::Recovery => GROWTH_FOR_RECOVERY,
+            _ => CAUTIOUS_GROWTH,
+        }
+    }
+
+    /// Returns the wait of a read for the rates for which `is_binding` holds. It may use them up to
+    /// `due_time`.
     fn poll_wait(
         &mut self,
-        lead: Duration,
+        due_time: Time,
         is_binding: impl Fn(&AllowedRate) -> bool,
+        growth: f64,
         now: Time,
     ) -> Duration {
         self.finish_windows(now);
-        if self.rates.iter().any(|rate| !rate.get_wait(now + lead).is_zero()) {
-            self.demand_deadline = now + DEMAND_DURATION;
+        let mut max_wait = Duration::ZERO;
+        for rate in &mut self.rates {
+            let wait = rate.poll_wait(due_time, now);
+            if !wait.is_zero() && is_binding(rate) {
+                rate.record_exhaustion(growth, now);
+                max_wait = max_wait.max(wait);
+            }
         }
-        let rates = self.rates.iter_mut().filter(|rate| is_binding(rate));
-        let waits = rates.map(|rate| (rate.get_wait(now + lead), rate));
-        let longest = waits.filter(|(wait, _)| !wait.is_zero()).max_by_key(|(wait, _)| *wait);
-        longest.map_or(Duration::ZERO, |(wait, rate)| {
-            rate.record_exhaustion(now);
-            wait
-        })
+        max_wait
+    }
+
+    /// Returns the time for which the disk may still be stalled.
+    fn get_stall_wait(&self, now: Time) -> Duration {
+        let Some(time) = self.unanswered_time else { return Duration::ZERO };
+        let min_silence = BLOCKING_SILENCE.start.max(self.min_latency * STALL_FACTOR);
+        let is_stalled = (min_silence..BLOCKING_SILENCE.end).contains(&now.duration_since(time));
+        if is_stalled { POLL_DELAY } else { Duration::ZERO }
     }
 
     fn charge_read(&mut self, byte_count: usize, now: Time) {
@@ -131,27 +154,47 @@ impl ReadLimit {
         self.rates[1].charge_units(byte_count, now);
     }
 
-    /// A fetch waits only if it `is_paced`, since a limit can be mistaken.
-    pub fn get_fetch_wait(&mut self, is_paced: bool, now: Time) -> Duration {
+    /// Whether a fetch of `class` comes after the bulk reads of claimed slots' hot keys.
+    fn is_fetch_deferred(&self, class: ReadClass, now: Time) -> bool {
+        class != ReadClass::Demand && now < self.recovery_deadline
+    }
+
+    /// Any other than a deferred fetch waits only if it `is_paced`, since a limit can be mistaken.
+    pub fn get_fetch_wait(&mut self, class: ReadClass, is_paced: bool, now: Time) -> Duration {
         self.fetch_deadline = now + FETCH_IDLE_DURATION;
+        let stall_wait =
+            if class == ReadClass::Demand { Duration::ZERO } else { self.get_stall_wait(now) };
+        if self.is_fetch_deferred(class, now) {
+            // It gets only what the hot keys' threads cannot catch up on.
+            let due_time = subtract_duration(now, MAX_CREDIT / 2);
+            let wait = self.poll_wait(due_time, |_| true, GROWTH_FOR_HOT_KEYS, now);
+            return wait.min(self.loading_fetch_clock.get_wait(now)).max(stall_wait);
+        }
         if !is_paced {
             return Duration::ZERO;
         }
-        self.rates.iter_mut().for_each(|rate| rate.skip_slow_start(now));
-        let is_binding =
-            |rate: &AllowedRate| rate.has_limit(now) || rate.has_decreased_recently(now);
-        self.poll_wait(FETCH_LEAD, is_binding, now).min(self.fetch_clock.get_wait(now))
+        let wait = self.poll_wait(now + FETCH_LEAD, AllowedRate::has_stalled, CAUTIOUS_GROWTH, now);
+        wait.min(self.fetch_clock.get_wait(now)).max(stall_wait)
     }
 
-    pub fn start_fetch_read(&mut self, byte_count: usize, now: Time) {
+    pub fn start_fetch_read(&mut self, class: ReadClass, byte_count: usize, now: Time) {
         self.finish_windows(now);
-        self.fetch_clock.0 = self.fetch_clock.0.min(now + MAX_WAIT);
-        self.fetch_clock.charge_units(1, MIN_FETCH_SHARE * self.rates[0].get_rate(), now);
+        let [read_rate, byte_rate] = self.rates.each_ref().map(AllowedRate::get_rate);
+        self.fetch_clock.charge_floor(MIN_FETCH_SHARE * read_rate, now);
+        if self.is_fetch_deferred(class, now) {
+            let [read_share, byte_share] = LOADING_FETCH_SHARES;
+            let rate = (read_share * read_rate).min(byte_share * byte_rate / byte_count as f64);
+            self.loading_fetch_clock.charge_floor(rate, now);
+        }
+        self.unanswered_time.get_or_insert(now);
         self.charge_read(byte_count, now);
     }
 
-    pub fn record_fetch_backlog(&mut self, now: Time) {
-        self.waiting_deadlines[0] = now + POLL_DELAY;
+    /// A fetch of `class` waits for `delay`, so the reads that come after it do too.
+    pub fn record_fetch_backlog(&mut self, class: ReadClass, delay: Duration, now: Time) {
+        let priority =
+            if self.is_fetch_deferred(class, now) { Flow::DEFERRED_FETCH_PRIORITY } else { 0 };
+        self.waiting_deadlines[priority] = now + delay + POLL_DELAY;
     }
 
     /// Admits a read, or else returns the time after which to call again. `floor` is the bytes per
@@ -167,18 +210,15 @@ impl ReadLimit {
         let has_credit = flow.is_copy() && self.copy_credit_seconds > 0.0 && !is_overloaded;
         let priority = if has_credit { self.copy_priority } else { flow.get_priority() };
         let index = flow.get_index();
+        // A command does not wait for a slow start.
+        let is_binding =
+            |rate: &AllowedRate| flow.get_class() != ReadClass::Demand || rate.has_limit();
+        let growth = self.select_growth(flow, byte_count, now);
+        let wait = self.poll_wait(now, is_binding, growth, now).max(self.get_stall_wait(now));
         let higher_deadlines = self.waiting_deadlines[..priority].iter();
-        let mut wait = higher_deadlines.max().map_or(Duration::ZERO, |end| end.duration_since(now));
-        if wait.is_zero() {
-            // A command does not wait for a slow start.
-            let is_demanded = flow.get_class() == ReadClass::Demand;
-            if is_demanded {
-                self.rates.iter_mut().for_each(|rate| rate.skip_slow_start(now));
-            }
-            wait = self.poll_wait(Duration::ZERO, |rate| !is_demanded || rate.has_limit(now), now);
-            if !wait.is_zero() && flow.get_class() == ReadClass::Recovery {
-                self.recovery_deadline = now + WINDOW;
-            }
+        let wait = higher_deadlines.map(|end| end.duration_since(now)).fold(wait, Duration::max);
+        if flow == Flow::Keys(ReadClass::Recovery) && byte_count >= MIN_BULK_BYTES {
+            self.recovery_deadline = now + DEMAND_DURATION;
         }
         let floor_wait = self.floor_clocks[index].get_wait(now);
         if !wait.is_zero() && !floor_wait.is_zero() {
@@ -186,26 +226,47 @@ impl ReadLimit {
             self.waiting_deadlines[priority] = now + wait + POLL_DELAY;
             return Some(wait);
         }
-        let is_relief = is_overloaded && flow == Flow::Scan(ReadClass::Recovery);
-        let share = if is_relief { OVERLOAD_SCAN_SHARE } else { MIN_SHARE };
-        let floor = match flow {
-            // A claim or a commit waits for it.
-            Flow::Read(ReadClass::Demand) => f64::INFINITY,
-            _ => floor.min(MAX_FLOOR_SHARE * self.rates[1].get_rate()),
-        };
-        let [reads, bytes] = &self.rates;
-        let mut read_rate = share * reads.get_rate();
-        if is_relief && (bytes.has_limit(now) || bytes.has_decreased_recently(now)) {
-            read_rate = read_rate.min(MAX_RELIEF_BYTE_SHARE * bytes.get_rate() / byte_count as f64);
-        }
-        let read_rate = read_rate.max(floor / byte_count as f64);
+        let floor_rate = self.compute_floor_rate(flow, byte_count, floor, is_overloaded, now);
         // Reads at the flow's priority count toward its floor too.
-        self.floor_clocks[index].0 = self.floor_clocks[index].0.min(now + MAX_WAIT);
-        self.floor_clocks[index].charge_units(1, read_rate, now);
+        self.floor_clocks[index].charge_floor(floor_rate, now);
         self.waiting_deadlines[priority] = now;
+        // A witness log's records are paced in memory, so no completion need follow.
+        if !matches!(flow, Flow::Read(_) | Flow::PeerLog) {
+            self.unanswered_time.get_or_insert(now);
+        }
         self.charge_read(byte_count, now);
         self.update_copy_credit(flow, byte_count);
         None
+    }
+
+    /// Returns the reads of `byte_count` per second that `flow` gets whatever its priority.
+    fn compute_floor_rate(
+        &self,
+        flow: Flow,
+        byte_count: usize,
+        floor: f64,
+        is_overloaded: bool,
+        now: Time,
+    ) -> f64 {
+        let [reads, bytes] = &self.rates;
+        let [read_share, byte_share] = match flow {
+            Flow::Scan(ReadClass::Recovery) if is_overloaded && now >= self.recovery_deadline => [
+                OVERLOAD_SCAN_SHARE,
+                if bytes.has_stalled() { MAX_RELIEF_BYTE_SHARE } else { f64::INFINITY },
+            ],
+            _ => [MIN_SHARE, if bytes.has_stalled() { MIN_SHARE } else { f64::INFINITY }],
+        };
+        let floor = match flow {
+            // A claim or a commit waits for it.
+            Flow::Read(ReadClass::Demand) => f64::INFINITY,
+            // It can wait for a recovery, and is another flow once it lags.
+            Flow::Compaction if now < self.recovery_deadline => 0.0,
+            _ => floor.min(MAX_FLOOR_SHARE * bytes.get_rate()),
+        };
+        let byte_count = byte_count as f64;
+        (read_share * reads.get_rate())
+            .min(byte_share * bytes.get_rate() / byte_count)
+            .max(floor / byte_count)
     }
 
     /// A read costs its share of the rate that such reads would reach first.
@@ -226,12 +287,20 @@ impl ReadLimit {
         self.rates[0].record_completion(1);
         self.rates[1].record_completion(byte_count);
         self.min_latency = self.min_latency.min(latency);
-        let min_stall = MIN_STALL.max(self.min_latency * STALL_FACTOR);
-        if latency >= min_stall && latency - min_stall >= self.wakeup_delays.compute_allowance(now)
-        {
-            let [reads, bytes] = self.rates.each_ref().map(|rate| rate.measure_used_rate(now));
-            let rate = &mut self.rates[usize::from(bytes > reads * MIN_LARGE_READ_BYTES)];
-            rate.handle_stall(latency, now < self.demand_deadline, now);
+        self.unanswered_time = None;
+        // A volume at its limit serves reads in order, so only a late thread sees its read overtaken.
+        let start_time = subtract_duration(now, latency);
+        let is_overtaken = start_time < self.answered_time;
+        self.answered_time = self.answered_time.max(start_time);
+        let min_latency = self.min_latency * STALL_FACTOR;
+        if is_overtaken || latency < min_latency.max(BLOCKING_SILENCE.start) {
+            return;
+        }
+        let [reads, bytes] = self.rates.each_ref().map(|rate| rate.measure_used_rate(now));
+        let rate = &mut self.rates[usize::from(bytes > reads * MIN_LARGE_READ_BYTES)];
+        rate.discard_credit(now);
+        if latency >= MIN_STALL.max(min_latency) + self.wakeup_delays.compute_allowance(now) {
+            rate.handle_stall(latency, now);
         }
     }
 }

@@ -78,6 +78,12 @@ struct Scenario<'a> {
     steal_share: f64,
     /// The flows have work in one second out of this many.
     period_seconds: u64,
+    /// The flows and the cold fetches start then, and the results exclude what precedes it.
+    start_seconds: u64,
+    /// The flows also run in the first 3 s, in which the volume has these limits.
+    earlier_limits: Option<[f64; 2]>,
+    /// Also runs WAL writes, and paces the flows by the spare rate.
+    has_writes: bool,
     seconds: u64,
 }
 
@@ -91,6 +97,9 @@ const QUIET_SCENARIO: Scenario = Scenario {
     noise_interval: Duration::MAX,
     steal_share: 0.0,
     period_seconds: 1,
+    start_seconds: 0,
+    earlier_limits: None,
+    has_writes: false,
     seconds: 60,
 };
 
@@ -98,6 +107,8 @@ const QUIET_SCENARIO: Scenario = Scenario {
 struct Results {
     /// By flow, its share of the limit that its reads reach first.
     shares: Vec<f64>,
+    /// The first flow's share in each period after its start.
+    period_shares: Vec<f64>,
     fetch_share: f64,
     /// The time that a cold fetch waits, on average.
     mean_cold_latency: Duration,
@@ -109,7 +120,7 @@ struct Results {
 
 fn run_scenario(scenario: &Scenario, seed: u64) -> Results {
     let Scenario { limits, cold_fetch_rate, flows, seconds, .. } = *scenario;
-    let fetch_rate = scenario.fetch_rate + cold_fetch_rate;
+    let load_start_time = Time(0) + Duration::from_secs(scenario.start_seconds);
     let (mut scheduler, mut random) = (create_scheduler(), ChaCha8Rng::seed_from_u64(seed));
     scheduler.set_append_rate(scenario.append_rate);
     scheduler.set_degraded(scenario.is_degraded);
@@ -119,9 +130,19 @@ fn run_scenario(scenario: &Scenario, seed: u64) -> Results {
     let get_share = |bytes| (1.0 / limits[0]).max(bytes as f64 / limits[1]) / seconds as f64;
     // The time at which each thread wakes up, and the start of its read.
     let mut threads = vec![(Time(0), None); flows.len() * THREADS_PER_FLOW];
+    let mut has_spare_turns = vec![false; threads.len()];
+    results.period_shares = vec![0.0; seconds as usize * 10];
     let (mut fetch_time, mut latencies, mut cold_latencies) = (Time(0), Vec::new(), Vec::new());
     let mut cores = [Core::default(); CORE_COUNT];
-    for now in (0..seconds * 1_000_000_000).step_by(TICK.as_nanos() as usize).map(Time) {
+    let end_time = load_start_time + Duration::from_secs(seconds);
+    for now in (0..end_time.0).step_by(TICK.as_nanos() as usize).map(Time) {
+        let cold_fetch_rate = if now < load_start_time { 0.0 } else { cold_fetch_rate };
+        let fetch_rate = scenario.fetch_rate + cold_fetch_rate;
+        let earlier_limits = scenario.earlier_limits.filter(|_| now < Time(3_000_000_000));
+        disk.limits = earlier_limits.unwrap_or(limits);
+        if scenario.has_writes && now.0.is_multiple_of(1_000_000) {
+            scheduler.record_latency(Foreground::WalWrite, Duration::from_micros(500), now);
+        }
         if random.random_bool(TICK.div_duration_f64(scenario.noise_interval)) {
             disk.free_time = disk.free_time.max(now) + Duration::from_millis(20);
         }
@@ -139,7 +160,11 @@ fn run_scenario(scenario: &Scenario, seed: u64) -> Results {
                 in_flight.pop_front_if(|(_, _, end)| *end <= now)
             {
                 queue.handle_completion(now.duration_since(start));
+                scheduler.record_latency(Foreground::Fetch, now.duration_since(start), now);
                 scheduler.record_read(KEY_BYTES, now.duration_since(start), now);
+                if arrival < load_start_time {
+                    continue;
+                }
                 let latencies = if is_cold { &mut cold_latencies } else { &mut latencies };
                 latencies.push(now.duration_since(arrival));
                 results.fetch_share += get_share(KEY_BYTES);
@@ -152,7 +177,8 @@ fn run_scenario(scenario: &Scenario, seed: u64) -> Results {
                 results.refusal_count += u32::from(!is_cold);
             }
         }
-        let has_work = (now.0 / 1_000_000_000).is_multiple_of(scenario.period_seconds);
+        let has_work = (now.0 / 1_000_000_000).is_multiple_of(scenario.period_seconds)
+            && (now >= load_start_time || earlier_limits.is_some());
         for (index, (wake_time, start_time)) in threads.iter_mut().enumerate() {
             let (flow, byte_count) = flows[index / THREADS_PER_FLOW];
             if now < *wake_time || !is_running[index % CORE_COUNT] {
@@ -160,7 +186,13 @@ fn run_scenario(scenario: &Scenario, seed: u64) -> Results {
             }
             if let Some(start_time) = start_time.take() {
                 scheduler.record_read(byte_count, now.duration_since(start_time), now);
-                results.shares[index / THREADS_PER_FLOW] += get_share(byte_count);
+                let share = if now < load_start_time { 0.0 } else { get_share(byte_count) };
+                results.shares[index / THREADS_PER_FLOW] += share;
+                if index < THREADS_PER_FLOW {
+                    let period =
+                        now.duration_since(load_start_time).div_duration_f64(REFILL_PERIOD);
+                    results.period_shares[period as usize] += share * (seconds * 10) as f64;
+                }
             } else if index % THREADS_PER_FLOW == (now.0 / 1_000_000) as usize % THREADS_PER_FLOW {
                 // Only the thread whose turn it is sleeps.
                 scheduler.record_wakeup_delay(now.duration_since(*wake_time), now);
@@ -169,7 +201,12 @@ fn run_scenario(scenario: &Scenario, seed: u64) -> Results {
                 *wake_time = Time(now.0.next_multiple_of(1_000_000_000));
                 continue;
             }
-            match scheduler.poll_read(flow, byte_count, now) {
+            let needs_turn = scenario.has_writes && !has_spare_turns[index];
+            let spare_wait =
+                needs_turn.then(|| scheduler.poll_transfer(flow, byte_count, now)).flatten();
+            let wait = spare_wait.or_else(|| scheduler.poll_read(flow, byte_count, now));
+            has_spare_turns[index] = spare_wait.is_none() && wait.is_some();
+            match wait {
                 Some(wait) => *wake_time = now + wait,
                 None => (*wake_time, *start_time) = (disk.submit_read(byte_count, now), Some(now)),
             }
@@ -180,7 +217,8 @@ fn run_scenario(scenario: &Scenario, seed: u64) -> Results {
     let late_count = latencies.iter().filter(|latency| latency.as_millis() >= 50).count();
     results.late_percent = 100.0 * late_count as f64 / latencies.len().max(1) as f64;
     results.max_latency = latencies.into_iter().max().unwrap_or_default();
-    println!("{limits:?}, {fetch_rate} fetches/s, {:?}: {results:.2?}", flows.first());
+    results.period_shares.truncate(20);
+    println!("{limits:?}, {} fetches/s, {:?}: {results:.2?}", scenario.fetch_rate, flows.first());
     results
 }
 
@@ -225,7 +263,7 @@ fn each_priority_excludes_the_lower_ones() {
 #[test]
 fn log_reads_and_compaction_keep_up_with_the_appends() {
     let flows = [
-        (Flow::Keys(ReadClass::Recovery), SCAN_BYTES),
+        (Flow::Keys(ReadClass::Planned), SCAN_BYTES),
         (Flow::Read(ReadClass::Maintenance), SCAN_BYTES),
         (Flow::Compaction, SCAN_BYTES),
     ];
@@ -350,5 +388,71 @@ fn copies_get_half_of_the_disk_unless_clients_wait_for_the_other_reads() {
             true => assert!(results.shares.iter().all(|&share| share > 0.4)),
             false => assert!(results.shares[0] > 0.8),
         }
+    }
+}
+
+/// A load of hot keys in bulk reads, after 5 s with only fetches and WAL writes.
+fn create_hot_key_scenario(flows: &[(Flow, usize)], divisor: f64) -> Scenario<'_> {
+    let is_claimed = flows[0].0 == Flow::Keys(ReadClass::Recovery);
+    Scenario {
+        limits: CLOUD_VOLUME.map(|limit| limit / divisor),
+        fetch_rate: 250.0 / divisor,
+        cold_fetch_rate: if is_claimed { 10e3 / divisor } else { 0.0 },
+        flows,
+        start_seconds: 5,
+        has_writes: true,
+        seconds: 6,
+        ..QUIET_SCENARIO
+    }
+}
+
+#[test]
+fn hot_keys_get_the_bandwidth_within_half_a_second() {
+    for class in [ReadClass::Recovery, ReadClass::Planned, ReadClass::Maintenance] {
+        for divisor in [1.0, 3.0, 10.0, 50.0] {
+            for seed in 0..3 {
+                let flows = [(Flow::Keys(class), SCAN_BYTES)];
+                let results = run_scenario(&create_hot_key_scenario(&flows, divisor), seed);
+                assert!(results.shares[0] > 0.88 && results.max_latency < REFILL_PERIOD);
+                // A period of the smallest volume has under two reads.
+                assert!(results.period_shares[..5].iter().any(|&share| share > 0.85));
+            }
+        }
+    }
+}
+
+#[test]
+fn hot_keys_get_the_bandwidth_whatever_limit_was_found_before() {
+    let flows = [(Flow::Keys(ReadClass::Recovery), SCAN_BYTES)];
+    for (factor, start_seconds) in [(1.0, 5), (10.0, 5), (1.0, 30), (10.0, 30), (0.25, 30)] {
+        let earlier_limits = Some(CLOUD_VOLUME.map(|limit| limit * factor));
+        let scenario = create_hot_key_scenario(&flows, 1.0);
+        let results = run_scenario(&Scenario { earlier_limits, start_seconds, ..scenario }, 0);
+        assert!(results.shares[0] > 0.85 && results.max_latency < REFILL_PERIOD);
+    }
+}
+
+#[test]
+fn hot_keys_of_claimed_slots_precede_their_fetches_and_scans_and_compaction() {
+    let flows =
+        [Flow::Keys(ReadClass::Recovery), Flow::Scan(ReadClass::Recovery), Flow::Compaction]
+            .map(|flow| (flow, SCAN_BYTES));
+    for (steal_share, max_late_percent) in [(0.0, 0.5), (0.3, 2.0)] {
+        let scenario = create_hot_key_scenario(&flows, 1.0);
+        let results = run_scenario(&Scenario { append_rate: 5e6, steal_share, ..scenario }, 0);
+        assert!(results.shares[0] > 0.85 && results.late_percent < max_late_percent);
+        // The other slots' fetches have a share of 0.08.
+        assert!(results.fetch_share > 0.15 && results.refusal_count == 0);
+    }
+}
+
+#[test]
+fn late_threads_do_not_keep_hot_keys_from_a_fast_disk() {
+    let flows = [(Flow::Keys(ReadClass::Maintenance), SCAN_BYTES)];
+    let scenario = create_hot_key_scenario(&flows, 1.0);
+    for seed in 0..4 {
+        let results =
+            run_scenario(&Scenario { limits: FAST_DISK, steal_share: 0.4, ..scenario }, seed);
+        assert!(results.shares[0] * FAST_DISK[1] > 400e6);
     }
 }

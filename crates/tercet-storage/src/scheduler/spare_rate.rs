@@ -22,8 +22,9 @@ const DECREASE_FACTOR: f64 = 0.7;
 const RETURN_SECONDS: f64 = 1.0;
 /// A multiple of the normal latency, and seconds on top of it.
 const TOLERANCE: (f64, f64) = (1.25, 100e-6);
-/// Slots have two copies until a copy ends, so it may cost more (`journal/storage-rebuild.md`).
-const COPY_TOLERANCE: (f64, f64) = (2.0, 500e-6);
+/// A copy or a load of hot keys ends a degraded state, so it may cost more
+/// (`journal/storage-rebuild.md`).
+const URGENT_TOLERANCE: (f64, f64) = (2.0, 500e-6);
 /// A mean hides the stalls of a volume at its limit, so a window with one has the lower tolerance.
 const MIN_STALL_SECONDS: f64 = 10e-3;
 const AVERAGING_WEIGHT: f64 = 0.125;
@@ -36,24 +37,38 @@ pub enum Foreground {
 
 #[derive(Clone, Copy, Default)]
 struct LatencyMonitor {
-    total_seconds: f64,
+    weighted_seconds: f64,
+    total_weight: f64,
     max_seconds: f64,
-    sample_count: u32,
     /// The moving average and mean deviation of the normal windows' mean latency.
     baseline: Option<(f64, f64)>,
 }
 
 impl LatencyMonitor {
+    fn record_latency(&mut self, kind: Foreground, seconds: f64) {
+        let weight = match kind {
+            Foreground::WalWrite => {
+                self.max_seconds = self.max_seconds.max(seconds);
+                1.0
+            }
+            // The harmonic mean rises with a queue that all fetches meet. It hardly does with a late
+            // thread, or with the stalls by which `ReadLimit` finds a limit.
+            Foreground::Fetch => 1.0 / seconds.max(1e-6),
+        };
+        self.weighted_seconds += weight * seconds;
+        self.total_weight += weight;
+    }
+
     /// Returns whether the window's latency was above normal.
-    fn finish_window(&mut self, is_normal: bool, is_copying: bool) -> bool {
-        if self.sample_count == 0 {
+    fn finish_window(&mut self, is_normal: bool, is_urgent: bool) -> bool {
+        if self.total_weight == 0.0 {
             return false;
         }
-        let latency = self.total_seconds / f64::from(self.sample_count);
+        let latency = self.weighted_seconds / self.total_weight;
         let has_stalled = self.max_seconds >= MIN_STALL_SECONDS;
-        (self.total_seconds, self.max_seconds, self.sample_count) = (0.0, 0.0, 0);
+        (self.weighted_seconds, self.total_weight, self.max_seconds) = (0.0, 0.0, 0.0);
         let (mean, deviation) = self.baseline.get_or_insert((latency, 0.0));
-        let (ratio, seconds) = if is_copying && !has_stalled { COPY_TOLERANCE } else { TOLERANCE };
+        let (ratio, seconds) = if is_urgent && !has_stalled { URGENT_TOLERANCE } else { TOLERANCE };
         let threshold = *mean * ratio + 2.0 * *deviation + seconds;
         if is_normal || latency < *mean {
             // One stall must not raise the threshold for long.
@@ -73,9 +88,10 @@ pub(super) struct SpareRate {
     window_bytes: usize,
     /// The part of `window_bytes` beyond the floors.
     window_spare_bytes: usize,
-    /// The part of `window_bytes` that copies replicas.
-    window_copy_bytes: usize,
+    /// The part of `window_bytes` that copies replicas or loads hot keys.
+    window_urgent_bytes: usize,
     monitors: [LatencyMonitor; 2],
+    was_slow: bool,
     idle_time: Time,
 }
 
@@ -88,23 +104,21 @@ impl SpareRate {
             window_start: now,
             window_bytes: 0,
             window_spare_bytes: 0,
-            window_copy_bytes: 0,
+            window_urgent_bytes: 0,
             monitors: Default::default(),
+            was_slow: false,
             idle_time: now,
         }
     }
 
     pub fn record_latency(&mut self, kind: Foreground, latency: Duration, now: Time) {
         self.poll_rate(now);
-        let monitor = &mut self.monitors[kind as usize];
-        monitor.total_seconds += latency.as_secs_f64();
-        monitor.max_seconds = monitor.max_seconds.max(latency.as_secs_f64());
-        monitor.sample_count += 1;
         self.idle_time = now + IDLE_DURATION;
+        self.monitors[kind as usize].record_latency(kind, latency.as_secs_f64());
     }
 
-    pub fn record_transfer(&mut self, byte_count: usize, is_spare: bool, is_copy: bool) {
-        self.window_copy_bytes += if is_copy { byte_count } else { 0 };
+    pub fn record_transfer(&mut self, byte_count: usize, is_spare: bool, is_urgent: bool) {
+        self.window_urgent_bytes += if is_urgent { byte_count } else { 0 };
         self.window_bytes += byte_count;
         self.window_spare_bytes += if is_spare { byte_count } else { 0 };
     }
@@ -119,7 +133,7 @@ impl SpareRate {
         if now >= self.window_start + WINDOW {
             self.finish_window(now.duration_since(self.window_start).as_secs_f64());
             self.window_start = now;
-            (self.window_bytes, self.window_spare_bytes, self.window_copy_bytes) = (0, 0, 0);
+            (self.window_bytes, self.window_spare_bytes, self.window_urgent_bytes) = (0, 0, 0);
         }
         if now >= self.idle_time { f64::INFINITY } else { self.rate }
     }
@@ -127,11 +141,14 @@ impl SpareRate {
     fn finish_window(&mut self, seconds: f64) {
         let used_rate = self.window_bytes as f64 / seconds;
         let is_normal = self.window_spare_bytes as f64 / seconds <= MIN_RATE;
-        let is_copying = self.window_copy_bytes > self.window_bytes / 2;
+        let is_urgent = self.window_urgent_bytes > self.window_bytes / 2;
         let is_slow =
-            self.monitors.each_mut().map(|monitor| monitor.finish_window(is_normal, is_copying));
+            self.monitors.each_mut().map(|monitor| monitor.finish_window(is_normal, is_urgent));
         self.seconds_since_decrease += seconds;
-        if is_slow.contains(&true) && !is_normal {
+        let is_slow = is_slow.contains(&true) && !is_normal;
+        // A single slow window mostly has another cause.
+        let was_slow = std::mem::replace(&mut self.was_slow, is_slow);
+        if is_slow && (was_slow || !is_urgent) {
             (self.peak_rate, self.seconds_since_decrease) = (used_rate, 0.0);
         }
         let offset = self.seconds_since_decrease / RETURN_SECONDS - 1.0;

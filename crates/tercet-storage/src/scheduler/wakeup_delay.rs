@@ -28,12 +28,12 @@ impl WakeupDelays {
     }
 
     /// The time for which a thread may just have waited for a core. A single delay counts only for
-    /// the reads that it can have met.
+    /// the reads that it can have met, and past ones by half, since they would hide true stalls.
     pub fn compute_allowance(&self, now: Time) -> Duration {
         let (mut longest, mut allowance) = (Duration::ZERO, Duration::ZERO);
         for &(time, delay) in self.0.iter().filter(|(time, _)| now < *time + MAX_AGE) {
             let is_current = now < time + 2 * WINDOW;
-            allowance = allowance.max(if is_current { delay } else { delay.min(longest) });
+            allowance = allowance.max(if is_current { delay } else { delay.min(longest) / 2 });
             longest = longest.max(delay);
         }
         allowance.min(MAX_ALLOWANCE)

@@ -134,6 +134,10 @@ impl Disk {
         poll: impl Fn() -> Option<Duration>,
         mut should_wait: impl FnMut() -> bool,
     ) {
+        // On busy cores, handing the turn to a sleeping thread takes longer than a read.
+        if poll().is_none() {
+            return;
+        }
         let mut turn = turns.try_lock();
         while turn.is_none() && should_wait() {
             turn = turns.try_lock_for(TURN_CHECK_INTERVAL);
