@@ -16,6 +16,7 @@ from pathlib import Path
 from control_plane import HOST_ADDRESS, NAMESPACE, ControlPlane, Object, write_kubeconfig
 
 POLL_INTERVAL_SECONDS = 0.2
+INVALID_IMAGE = "Blocked-By-Drain"
 # An injected container that is not running. Its state must not affect a rollout.
 SIDECAR_STATUS: Object = {"name": "sidecar", "state": {"waiting": {"reason": "CrashLoopBackOff"}}}
 # The first line waits until the parent has moved a link into the new namespace.
@@ -49,7 +50,7 @@ class Pod:
         self.directory = api.directory / f"{number:03}-{self.name}"
         self.directory.mkdir()
         self.log_path = Path(f"{self.directory}.log")
-        self.is_terminating = self.is_ready = False
+        self.is_terminating = self.is_ready = self.is_image_refused = False
         self.last_status: Object = {}
         self.process = self.start_process(f"pod{number}")
 
@@ -136,7 +137,8 @@ class Pod:
             state, phase = {"terminated": {"exitCode": exit_code}}, "Succeeded"
             phase = "Failed" if exit_code else phase
         elif exit_code is not None:
-            state = {"waiting": {"reason": "CrashLoopBackOff"}}
+            reason = "InvalidImageName" if self.is_image_refused else "CrashLoopBackOff"
+            state = {"waiting": {"reason": reason}}
         (container,) = self.definition["spec"]["containers"]
         status = {
             "phase": phase,
@@ -158,6 +160,9 @@ class Kubelet:
         # The name of each running node that was stopped, with those that were stopping already or
         # had exited by then.
         self.stops: list[tuple[str, list[str]]] = []
+        # The names of the pods whose start is to be delayed, and of those that have been scheduled.
+        self.delayed_names: set[str] = set()
+        self.creating_names: list[str] = []
         threading.Thread(target=self.run_pods, daemon=True).start()
 
     def run_pods(self) -> None:
@@ -175,6 +180,8 @@ class Kubelet:
         if uid not in self.pods:
             if is_deleted:
                 return self.remove_pod(definition)
+            if self.delay_start(definition):
+                return
             self.start_count += 1
             self.pods[uid] = Pod(self.api, definition, self.start_count)
             self.publish_names()
@@ -189,7 +196,29 @@ class Kubelet:
                 self.stops.append((pod.name, [other.name for other in others if is_down(other)]))
             pod.is_terminating = True
             pod.process.terminate()
+        if pod.is_ready and get_image(definition) == INVALID_IMAGE:
+            pod.is_image_refused = True
+            pod.process.terminate()
         pod.report_status()
+
+    def delay_start(self, definition: Object) -> bool:
+        """Returns whether the pod's container is still being created.
+
+        The first such pod starts just after its image has become invalid, as when a pull of the old
+        image ends. The others never do, as when a volume cannot be mounted.
+        """
+        name, image = definition["metadata"]["name"], get_image(definition)
+        if name not in self.delayed_names:
+            return False
+        if name not in self.creating_names:
+            self.creating_names.append(name)
+        if name == self.creating_names[0] and image == INVALID_IMAGE:
+            return False
+        state = {"waiting": {"reason": "ContainerCreating"}}
+        status = {"containerStatuses": [{"name": "tercet", "image": image, "state": state}]}
+        path = f"/api/v1/namespaces/{NAMESPACE}/pods/{name}/status"
+        self.api.send_request("PATCH", path, {"status": status})
+        return True
 
     def remove_pod(self, definition: Object) -> None:
         name, uid = definition["metadata"]["name"], definition["metadata"]["uid"]
@@ -203,6 +232,11 @@ class Kubelet:
                 lines.append(f"{pod.address} {pod.name}.{subdomain}\n")
         Path("/etc/hosts.new").write_text("".join(lines))
         Path("/etc/hosts.new").replace("/etc/hosts")
+
+
+def get_image(definition: Object) -> str:
+    image: str = definition["spec"]["containers"][0]["image"]
+    return image
 
 
 def is_down(pod: Pod) -> bool:

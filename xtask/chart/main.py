@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from control_plane import NAMESPACE, TIMEOUT_SECONDS, ControlPlane, Object, wait_until
-from kubelet import Kubelet, create_network
+from kubelet import INVALID_IMAGE, Kubelet, create_network
 from redis.cluster import ClusterNode, RedisCluster
 from report import print_failure, record_thread_error, start_step
 
@@ -40,7 +40,7 @@ def build_upgrade_command(values: list[str]) -> list[str]:
 
 
 def create_infrastructure(api: ControlPlane) -> None:
-    """Each zone has three machines and three volumes."""
+    """Each zone has four machines and four volumes."""
     labels = {"pod-security.kubernetes.io/enforce": "restricted"}
     api.create_object("/api/v1/namespaces", {"metadata": {"name": NAMESPACE, "labels": labels}})
     storage_class = {
@@ -54,7 +54,7 @@ def create_infrastructure(api: ControlPlane) -> None:
     api.create_object("/apis/storage.k8s.io/v1/storageclasses", storage_class)
     for zone in ZONES:
         zone_key, zone_label = "topology.kubernetes.io/zone", f"zone-{zone}"
-        for name in [f"{zone}1", f"{zone}2", f"{zone}3"]:
+        for name in [f"{zone}{number}" for number in range(1, 5)]:
             labels = {"kubernetes.io/hostname": name, zone_key: zone_label}
             status = {"allocatable": {"cpu": "32", "memory": "128Gi", "pods": "20"}}
             node: Object = {"metadata": {"name": name, "labels": labels}, "status": status}
@@ -193,17 +193,21 @@ def run_scenario(kubelet: Kubelet, credentials: Path) -> None:
     assert kubelet.stops == [("tercet-storage-a-0", [])], kubelet.stops
     assert get_storage_states(credentials)["tercet-storage-b-1"] == "up"
 
-    start_step("Reverting a scale-out whose last pod is pending")
+    start_step("Reverting a scale-out whose pods are starting, stuck and unschedulable")
     values.append("zones.b.storageCount=2")
+    kubelet.delayed_names = {f"tercet-storage-c-{index}" for index in range(1, 4)}
     run_program(*build_upgrade_command([*values, "zones.c.storageCount=4"]), "--no-hooks")
     run_program("kubectl", "wait", "--for=create", "pod/tercet-storage-c-3")
-    condition = "--for=jsonpath={.spec.containers[0].image}=Blocked-By-Drain"
+    wait_until("two new pods have volumes", lambda: len(kubelet.creating_names) == 2)
+    condition = "--for=jsonpath={.spec.containers[0].image}=" + INVALID_IMAGE
     timeout = f"--timeout={TIMEOUT_SECONDS}s"
     watch = subprocess.Popen(["kubectl", "wait", condition, timeout, "pod/tercet-storage-c-3"])
     run_program(*build_upgrade_command(values))
     assert watch.wait() == 0, "the pending pod could have started and got slots"
     workload.check_progress()
-    assert get_storage_states(credentials)["tercet-storage-c-0"] == "up"
+    states = get_storage_states(credentials)
+    assert states["tercet-storage-c-0"] == "up", states
+    assert [states.get(name) for name in kubelet.creating_names] == ["drained", None], states
 
 
 def has_failed_storage_pod(kubelet: Kubelet) -> bool:

@@ -7,6 +7,9 @@ set -euo pipefail
 
 # Marks the volume of a pod that this script has drained, so that it cancels no other drain.
 DRAIN_LABEL=tercet/drained
+# No registry is asked for an invalid image name.
+BLOCKED_IMAGE=Blocked-By-Drain
+CONTAINER_STATUS='status.containerStatuses[?(@.name=="tercet")]'
 
 run_kubectl() { kubectl --namespace "$NAMESPACE" "$@"; }
 
@@ -53,38 +56,50 @@ list_surplus_pods() {
   done
 }
 
-# Keeps the pod $1 from starting, since it would get slots. Fails if it runs.
-# No registry is asked for an invalid image name, and the restart job replaces a pod with another hash.
+# Keeps the pod $1 from starting and getting slots, unless it runs.
+# The restart job replaces a pod with another hash.
 block_pod() {
   local start_time patch='{"metadata": {"annotations": {"tercet/spec-hash": "blocked"}},
-    "spec": {"containers": [{"name": "tercet", "image": "Blocked-By-Drain"}]}}'
-  start_time=$(list_objects pods ':status.containerStatuses[?(@.name=="tercet")].state.running.startedAt' \
+    "spec": {"containers": [{"name": "tercet", "image": "'$BLOCKED_IMAGE'"}]}}'
+  start_time=$(list_objects pods ":$CONTAINER_STATUS.state.running.startedAt" --field-selector "metadata.name=$1")
+  if [[ $start_time == "<none>" ]]; then run_kubectl patch pod "$1" --patch "$patch" >/dev/null; fi
+}
+
+# Whether the pod $1 cannot start. A kubelet that is creating its container still uses the old image,
+# so that kubelet must have reported the new one.
+is_pod_blocked() {
+  local row image node_name reported_image reason
+  row=$(list_objects pods \
+    ":spec.containers[?(@.name==\"tercet\")].image,:spec.nodeName,:$CONTAINER_STATUS.image,:$CONTAINER_STATUS.state.waiting.reason" \
     --field-selector "metadata.name=$1") || exit
-  case $start_time in
-  "") ;; # A quota can prevent its creation for good.
-  "<none>") run_kubectl patch pod "$1" --patch "$patch" || exit ;;
-  *) return 1 ;;
-  esac
+  # A quota can prevent its creation for good.
+  if [[ -z $row ]]; then return 0; fi
+  read -r image node_name reported_image reason <<<"$row"
+  [[ $image == "$BLOCKED_IMAGE" ]] &&
+    [[ $node_name == "<none>" || $reported_image == "$BLOCKED_IMAGE" || $reason == InvalidImageName ]]
 }
 
 # Repeats until a pass finds no new node, because a surplus pod can start during the others' drains.
 drain_surplus_pods() {
-  local pods pod address addresses drained_addresses="" is_complete=
+  local pods pod was_blocked address addresses drained_addresses="" is_complete=
   cancel_drains
   pods=$(list_surplus_pods)
   until [[ $is_complete ]]; do
     addresses="" is_complete=true
     for pod in $pods; do
+      # This precedes the status, since a pod can register just before it is blocked.
+      if is_pod_blocked "$pod"; then was_blocked=true; else was_blocked=; fi
       address=$(find_address "$pod")
       if [[ -z $address ]]; then
-        if ! block_pod "$pod"; then
-          print_progress "Waiting for $pod to register."
+        if [[ -z $was_blocked ]]; then
+          block_pod "$pod"
+          print_progress "Waiting for $pod to register, or to be blocked."
           is_complete=
         fi
         continue
       fi
       # It could return with a new disk.
-      if [[ $drained_addresses == *" $address"* ]]; then block_pod "$pod" || true; else is_complete=; fi
+      if [[ $drained_addresses == *" $address"* ]]; then block_pod "$pod"; else is_complete=; fi
       run_kubectl label persistentvolumeclaim "data-$pod" "$DRAIN_LABEL=true" --overwrite
       # All drains start first, so that no slot moves to a node that is leaving too.
       tercet drain --no-wait "$address"
