@@ -83,6 +83,9 @@ The cost is the second row: p99 of the fetches in those 6 s is 32 to 37 ms inste
 | Blame the other rate for a stall below a known limit | Noise then produced false limits on reads: 1% of a fast disk in the model |
 | No memory of noise | With a stall of 20 ms every 100 ms, a fast disk kept 1 to 5% |
 
+**Real loads mix sizes.** A slot's hot copy takes about 35 bulk reads, and 30 to 100 reads of single keys and digests. Those now come first too. The fetches of the loading slots then keep a quarter of the bytes instead of
+the 3% of the table above: the small keys load first, and fetches can serve the misses of large keys meanwhile. In the model, hot keys alone then have 81% of the bytes. After 200 single keys in a row, the slots have no copies, and fetches come first again.
+
 **What remains.** A stall of 20 ms from another cause, twice a second, slows the growth: in the model the load then gets 83% on average and 70% at worst. The rate is 90% of a known limit at first, which the other slots' fetches share.
 
 ## A cold takeover

@@ -104,20 +104,19 @@ impl AllowedRate {
         self.stall.is_some()
     }
 
-    /// Returns the wait of a read that may start once the rate's clock has reached `due_time`.
-    pub fn poll_wait(&mut self, due_time: Time, now: Time) -> Duration {
+    /// Returns the wait of a read that may use the rate up to `due_time`. If it waits, the rate may grow
+    /// by the factor `growth` in each window. Without `growth`, the read does not wait.
+    pub fn poll_wait(&mut self, due_time: Time, growth: Option<f64>, now: Time) -> Duration {
         let wait = self.clock.get_wait(due_time);
-        if !wait.is_zero() {
-            self.demand_deadline = now + DEMAND_DURATION;
+        if wait.is_zero() {
+            return wait;
         }
-        wait
-    }
-
-    /// The rate has delayed a read, for which it may grow by the factor `growth` in each window.
-    pub fn record_exhaustion(&mut self, growth: f64, now: Time) {
+        self.demand_deadline = now + DEMAND_DURATION;
+        let Some(growth) = growth else { return Duration::ZERO };
         if now >= self.growth.0 || growth >= self.growth.1 {
             self.growth = (now + WINDOW, growth);
         }
+        wait
     }
 
     pub fn charge_units(&mut self, count: usize, now: Time) {

@@ -89,11 +89,13 @@ pub enum Flow {
     Scrub,
     /// The comparison that ends the second read of each fetch, after a restart.
     Confirmation,
+    /// The updates of hot copies.
+    HotCopy,
 }
 
 impl Flow {
-    pub const COUNT: usize = 20;
-    const PRIORITY_COUNT: usize = 12;
+    pub const COUNT: usize = 21;
+    const PRIORITY_COUNT: usize = 13;
     /// For the fetches of loading slots, while their hot keys are read in bulk.
     const DEFERRED_FETCH_PRIORITY: usize = 3;
     /// A copy has one of these priorities for half of the disk, since the other loads can last for
@@ -115,6 +117,7 @@ impl Flow {
             Self::Snapshot => 17,
             Self::PeerLog => 18,
             Self::Reclamation => 19,
+            Self::HotCopy => 20,
         }
     }
 
@@ -126,7 +129,9 @@ impl Flow {
             | Self::CatchUp
             | Self::LaggingCompaction
             | Self::Reclamation => ReadClass::Planned,
-            Self::Compaction | Self::Scrub | Self::Confirmation => ReadClass::Maintenance,
+            Self::Compaction | Self::Scrub | Self::Confirmation | Self::HotCopy => {
+                ReadClass::Maintenance
+            }
         }
     }
 
@@ -148,9 +153,11 @@ impl Flow {
             // While a load grows, successors always have new hot keys, and the owners need relief.
             (Self::Scan(_), ReadClass::Planned) => 6,
             (Self::Keys(_), ReadClass::Maintenance) => 8,
-            (_, ReadClass::Recovery) => 9,
-            (_, ReadClass::Planned) => 10,
-            (_, ReadClass::Maintenance) => 11,
+            // Scans can last for hours, and the copies would decay.
+            (Self::HotCopy, _) => 9,
+            (_, ReadClass::Recovery) => 10,
+            (_, ReadClass::Planned) => 11,
+            (_, ReadClass::Maintenance) => 12,
         }
     }
 }
@@ -361,7 +368,7 @@ impl DiskScheduler {
                 // A continuous backup must read the log as fast as it grows.
                 ReadClass::Maintenance => (copy_rate / 2.0, f64::INFINITY),
             },
-            Flow::PeerLog => (copy_rate, f64::INFINITY),
+            Flow::PeerLog | Flow::HotCopy => (copy_rate, f64::INFINITY),
             Flow::CatchUp => (copy_rate, self.limits.catch_up),
             // A source sends about half of what it reads, and compares the rest for the other source.
             Flow::Snapshot => (copy_rate, 2.0 * self.limits.catch_up),

@@ -43,9 +43,12 @@ const MIN_SHARE: f64 = 0.01;
 const MAX_FLOOR_SHARE: f64 = 1.0 / 3.0;
 /// The share of the reads that fetches get even while floors exceed the rates.
 const MIN_FETCH_SHARE: f64 = 0.5;
-/// The shares of the reads and of the bytes that loading slots' fetches keep beside bulk reads of their
-/// hot keys. A fetch saves one request, and such a read saves hundreds.
-const LOADING_FETCH_SHARES: [f64; 2] = [0.25, 0.03];
+/// The shares of the reads and of the bytes that loading slots' fetches keep beside a bulk load of their
+/// hot keys. A fetch saves one request, and a bulk read saves hundreds.
+const LOADING_FETCH_SHARES: [f64; 2] = [0.1, 0.25];
+/// A load of hot copies also reads single keys. With more in a row it has no copies, and fetches, which
+/// read the keys that are needed first, are worth more.
+const MAX_SMALL_READ_COUNT: u32 = 200;
 /// While fetches are refused, only scans can end the overload: one read has up to a thousand keys.
 /// With this share they use the bandwidth of a volume of 3,000 IOPS and 125 MB/s.
 const OVERLOAD_SCAN_SHARE: f64 = 1.0 / 3.0;
@@ -68,12 +71,15 @@ pub(super) struct ReadLimit {
     /// By flow, the clock of the reads that need not wait.
     floor_clocks: [RateClock; Flow::COUNT],
     fetch_clock: RateClock,
-    loading_fetch_clock: RateClock,
+    /// For `LOADING_FETCH_SHARES`.
+    loading_fetch_clocks: [RateClock; 2],
+    /// The reads of keys since the last bulk read of keys, or since the start of a recovery.
+    small_read_count: u32,
     /// The disk's time that has gone to the flows with which copies share it, less that of copies.
     copy_credit_seconds: f64,
     /// The priority of a copy that has credit.
     pub copy_priority: usize,
-    /// Until these times, bulk reads of a claimed slot's hot keys count as running, and fetches as active.
+    /// Until these times, a load of claimed slots' hot keys counts as running, and fetches as active.
     recovery_deadline: Time,
     fetch_deadline: Time,
 }
@@ -89,7 +95,8 @@ impl ReadLimit {
             waiting_deadlines: Default::default(),
             floor_clocks: Default::default(),
             fetch_clock: RateClock::default(),
-            loading_fetch_clock: RateClock::default(),
+            loading_fetch_clocks: Default::default(),
+            small_read_count: MAX_SMALL_READ_COUNT,
             copy_credit_seconds: 0.0,
             copy_priority: Flow::MOVE_SHARE_PRIORITY,
             recovery_deadline: Time(0),
@@ -111,9 +118,9 @@ impl ReadLimit {
         self.rates.iter_mut().for_each(|rate| rate.finish_windows(now));
     }
 
-    fn select_growth(&self, flow: Flow, byte_count: usize, now: Time) -> f64 {
+    fn select_growth(&self, flow: Flow, now: Time) -> f64 {
         match flow {
-            Flow::Keys(_) if byte_count >= MIN_BULK_BYTES => GROWTH_FOR_HOT_KEYS,
+            Flow::Keys(_) if self.small_read_count < MAX_SMALL_READ_COUNT => GROWTH_FOR_HOT_KEYS,
             _ if now >= self.fetch_deadline => GROWTH_WITHOUT_FETCHES,
             _ if flow.get_class() == ReadClass::Recovery => GROWTH_FOR_RECOVERY,
             _ => CAUTIOUS_GROWTH,
@@ -130,15 +137,11 @@ impl ReadLimit {
         now: Time,
     ) -> Duration {
         self.finish_windows(now);
-        let mut max_wait = Duration::ZERO;
-        for rate in &mut self.rates {
-            let wait = rate.poll_wait(due_time, now);
-            if !wait.is_zero() && is_binding(rate) {
-                rate.record_exhaustion(growth, now);
-                max_wait = max_wait.max(wait);
-            }
-        }
-        max_wait
+        let poll_rate = |rate: &mut AllowedRate| {
+            let growth = is_binding(rate).then_some(growth);
+            rate.poll_wait(due_time, growth, now)
+        };
+        self.rates.iter_mut().map(poll_rate).fold(Duration::ZERO, Duration::max)
     }
 
     /// Returns the time for which the disk may still be stalled.
@@ -154,9 +157,31 @@ impl ReadLimit {
         self.rates[1].charge_units(byte_count, now);
     }
 
-    /// Whether a fetch of `class` comes after the bulk reads of claimed slots' hot keys.
+    /// Whether the hot keys of claimed slots are being loaded in bulk.
+    fn is_recovering(&self, now: Time) -> bool {
+        now < self.recovery_deadline && self.small_read_count < MAX_SMALL_READ_COUNT
+    }
+
     fn is_fetch_deferred(&self, class: ReadClass, now: Time) -> bool {
-        class != ReadClass::Demand && now < self.recovery_deadline
+        class != ReadClass::Demand && self.is_recovering(now)
+    }
+
+    /// Beyond its shares, a deferred fetch gets only what the hot keys' threads cannot catch up on.
+    fn poll_deferred_fetch_wait(&mut self, now: Time) -> Duration {
+        self.finish_windows(now);
+        let mut max_wait = Duration::ZERO;
+        for (rate, floor_clock) in self.rates.iter_mut().zip(self.loading_fetch_clocks) {
+            let floor_wait = floor_clock.get_wait(now);
+            if !floor_wait.is_zero() {
+                let wait = rate.poll_wait(
+                    subtract_duration(now, MAX_CREDIT / 2),
+                    Some(GROWTH_FOR_HOT_KEYS),
+                    now,
+                );
+                max_wait = max_wait.max(wait.min(floor_wait));
+            }
+        }
+        max_wait
     }
 
     /// Any other than a deferred fetch waits only if it `is_paced`, since a limit can be mistaken.
@@ -165,10 +190,7 @@ impl ReadLimit {
         let stall_wait =
             if class == ReadClass::Demand { Duration::ZERO } else { self.get_stall_wait(now) };
         if self.is_fetch_deferred(class, now) {
-            // It gets only what the hot keys' threads cannot catch up on.
-            let due_time = subtract_duration(now, MAX_CREDIT / 2);
-            let wait = self.poll_wait(due_time, |_| true, GROWTH_FOR_HOT_KEYS, now);
-            return wait.min(self.loading_fetch_clock.get_wait(now)).max(stall_wait);
+            return self.poll_deferred_fetch_wait(now).max(stall_wait);
         }
         if !is_paced {
             return Duration::ZERO;
@@ -183,8 +205,9 @@ impl ReadLimit {
         self.fetch_clock.charge_floor(MIN_FETCH_SHARE * read_rate, now);
         if self.is_fetch_deferred(class, now) {
             let [read_share, byte_share] = LOADING_FETCH_SHARES;
-            let rate = (read_share * read_rate).min(byte_share * byte_rate / byte_count as f64);
-            self.loading_fetch_clock.charge_floor(rate, now);
+            let [read_clock, byte_clock] = &mut self.loading_fetch_clocks;
+            read_clock.charge_floor(read_share * read_rate, now);
+            byte_clock.charge_floor(byte_share * byte_rate / byte_count as f64, now);
         }
         self.unanswered_time.get_or_insert(now);
         self.charge_read(byte_count, now);
@@ -207,19 +230,17 @@ impl ReadLimit {
         is_overloaded: bool,
         now: Time,
     ) -> Option<Duration> {
+        self.observe_key_read(flow, byte_count, now);
         let has_credit = flow.is_copy() && self.copy_credit_seconds > 0.0 && !is_overloaded;
         let priority = if has_credit { self.copy_priority } else { flow.get_priority() };
         let index = flow.get_index();
         // A command does not wait for a slow start.
         let is_binding =
             |rate: &AllowedRate| flow.get_class() != ReadClass::Demand || rate.has_limit();
-        let growth = self.select_growth(flow, byte_count, now);
+        let growth = self.select_growth(flow, now);
         let wait = self.poll_wait(now, is_binding, growth, now).max(self.get_stall_wait(now));
         let higher_deadlines = self.waiting_deadlines[..priority].iter();
         let wait = higher_deadlines.map(|end| end.duration_since(now)).fold(wait, Duration::max);
-        if flow == Flow::Keys(ReadClass::Recovery) && byte_count >= MIN_BULK_BYTES {
-            self.recovery_deadline = now + DEMAND_DURATION;
-        }
         let floor_wait = self.floor_clocks[index].get_wait(now);
         if !wait.is_zero() && !floor_wait.is_zero() {
             let wait = wait.min(floor_wait).min(MAX_WAIT);
@@ -236,7 +257,20 @@ impl ReadLimit {
         }
         self.charge_read(byte_count, now);
         self.update_copy_credit(flow, byte_count);
+        self.small_read_count =
+            self.small_read_count.saturating_add(matches!(flow, Flow::Keys(_)).into());
         None
+    }
+
+    fn observe_key_read(&mut self, flow: Flow, byte_count: usize, now: Time) {
+        let Flow::Keys(class) = flow else { return };
+        let is_recovery = class == ReadClass::Recovery;
+        if byte_count >= MIN_BULK_BYTES || (is_recovery && now >= self.recovery_deadline) {
+            self.small_read_count = 0;
+        }
+        if is_recovery {
+            self.recovery_deadline = now + DEMAND_DURATION;
+        }
     }
 
     /// Returns the reads of `byte_count` per second that `flow` gets whatever its priority.
@@ -250,7 +284,7 @@ impl ReadLimit {
     ) -> f64 {
         let [reads, bytes] = &self.rates;
         let [read_share, byte_share] = match flow {
-            Flow::Scan(ReadClass::Recovery) if is_overloaded && now >= self.recovery_deadline => [
+            Flow::Scan(ReadClass::Recovery) if is_overloaded && !self.is_recovering(now) => [
                 OVERLOAD_SCAN_SHARE,
                 if bytes.has_stalled() { MAX_RELIEF_BYTE_SHARE } else { f64::INFINITY },
             ],
@@ -260,7 +294,7 @@ impl ReadLimit {
             // A claim or a commit waits for it.
             Flow::Read(ReadClass::Demand) => f64::INFINITY,
             // It can wait for a recovery, and is another flow once it lags.
-            Flow::Compaction if now < self.recovery_deadline => 0.0,
+            Flow::Compaction if self.is_recovering(now) => 0.0,
             _ => floor.min(MAX_FLOOR_SHARE * bytes.get_rate()),
         };
         let byte_count = byte_count as f64;

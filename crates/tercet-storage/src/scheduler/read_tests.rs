@@ -82,6 +82,8 @@ struct Scenario<'a> {
     start_seconds: u64,
     /// The flows also run in the first 3 s, in which the volume has these limits.
     earlier_limits: Option<[f64; 2]>,
+    /// After each of its reads, a thread makes this many of `KEY_BYTES`.
+    key_read_count: usize,
     /// Also runs WAL writes, and paces the flows by the spare rate.
     has_writes: bool,
     seconds: u64,
@@ -99,6 +101,7 @@ const QUIET_SCENARIO: Scenario = Scenario {
     period_seconds: 1,
     start_seconds: 0,
     earlier_limits: None,
+    key_read_count: 0,
     has_writes: false,
     seconds: 60,
 };
@@ -130,6 +133,7 @@ fn run_scenario(scenario: &Scenario, seed: u64) -> Results {
     let get_share = |bytes| (1.0 / limits[0]).max(bytes as f64 / limits[1]) / seconds as f64;
     // The time at which each thread wakes up, and the start of its read.
     let mut threads = vec![(Time(0), None); flows.len() * THREADS_PER_FLOW];
+    let mut read_counts = vec![0_usize; threads.len()];
     let mut has_spare_turns = vec![false; threads.len()];
     results.period_shares = vec![0.0; seconds as usize * 10];
     let (mut fetch_time, mut latencies, mut cold_latencies) = (Time(0), Vec::new(), Vec::new());
@@ -180,11 +184,20 @@ fn run_scenario(scenario: &Scenario, seed: u64) -> Results {
         let has_work = (now.0 / 1_000_000_000).is_multiple_of(scenario.period_seconds)
             && (now >= load_start_time || earlier_limits.is_some());
         for (index, (wake_time, start_time)) in threads.iter_mut().enumerate() {
-            let (flow, byte_count) = flows[index / THREADS_PER_FLOW];
+            let (flow, bulk_bytes) = flows[index / THREADS_PER_FLOW];
+            let get_size = |count: usize| {
+                if (count + index).is_multiple_of(scenario.key_read_count + 1) {
+                    bulk_bytes
+                } else {
+                    KEY_BYTES
+                }
+            };
             if now < *wake_time || !is_running[index % CORE_COUNT] {
                 continue;
             }
             if let Some(start_time) = start_time.take() {
+                let byte_count = get_size(read_counts[index]);
+                read_counts[index] += 1;
                 scheduler.record_read(byte_count, now.duration_since(start_time), now);
                 let share = if now < load_start_time { 0.0 } else { get_share(byte_count) };
                 results.shares[index / THREADS_PER_FLOW] += share;
@@ -201,6 +214,7 @@ fn run_scenario(scenario: &Scenario, seed: u64) -> Results {
                 *wake_time = Time(now.0.next_multiple_of(1_000_000_000));
                 continue;
             }
+            let byte_count = get_size(read_counts[index]);
             let needs_turn = scenario.has_writes && !has_spare_turns[index];
             let spare_wait =
                 needs_turn.then(|| scheduler.poll_transfer(flow, byte_count, now)).flatten();
@@ -249,6 +263,7 @@ fn each_priority_excludes_the_lower_ones() {
         (Flow::Keys(ReadClass::Planned), KEY_BYTES),
         (Flow::Scan(ReadClass::Planned), SCAN_BYTES),
         (Flow::Keys(ReadClass::Maintenance), KEY_BYTES),
+        (Flow::HotCopy, KEY_BYTES),
         (Flow::Scan(ReadClass::Recovery), SCAN_BYTES),
         (Flow::Scrub, SCAN_BYTES),
     ];
@@ -406,16 +421,22 @@ fn create_hot_key_scenario(flows: &[(Flow, usize)], divisor: f64) -> Scenario<'_
     }
 }
 
+/// The share of the bandwidth that the first flow and the fetches have used.
+fn compute_byte_share(results: &Results) -> f64 {
+    results.shares[0] + results.fetch_share * CLOUD_VOLUME[0] * KEY_BYTES as f64 / CLOUD_VOLUME[1]
+}
+
 #[test]
-fn hot_keys_get_the_bandwidth_within_half_a_second() {
+fn hot_keys_get_the_bandwidth_from_an_idle_state() {
     for class in [ReadClass::Recovery, ReadClass::Planned, ReadClass::Maintenance] {
         for divisor in [1.0, 3.0, 10.0, 50.0] {
             for seed in 0..3 {
                 let flows = [(Flow::Keys(class), SCAN_BYTES)];
                 let results = run_scenario(&create_hot_key_scenario(&flows, divisor), seed);
-                assert!(results.shares[0] > 0.88 && results.max_latency < REFILL_PERIOD);
+                assert!(results.shares[0] > 0.75 && compute_byte_share(&results) > 0.9);
+                assert!(results.max_latency < REFILL_PERIOD);
                 // A period of the smallest volume has under two reads.
-                assert!(results.period_shares[..5].iter().any(|&share| share > 0.85));
+                assert!(results.period_shares[..6].iter().any(|&share| share > 0.9));
             }
         }
     }
@@ -428,7 +449,7 @@ fn hot_keys_get_the_bandwidth_whatever_limit_was_found_before() {
         let earlier_limits = Some(CLOUD_VOLUME.map(|limit| limit * factor));
         let scenario = create_hot_key_scenario(&flows, 1.0);
         let results = run_scenario(&Scenario { earlier_limits, start_seconds, ..scenario }, 0);
-        assert!(results.shares[0] > 0.85 && results.max_latency < REFILL_PERIOD);
+        assert!(compute_byte_share(&results) > 0.85 && results.max_latency < REFILL_PERIOD);
     }
 }
 
@@ -440,9 +461,22 @@ fn hot_keys_of_claimed_slots_precede_their_fetches_and_scans_and_compaction() {
     for (steal_share, max_late_percent) in [(0.0, 0.5), (0.3, 2.0)] {
         let scenario = create_hot_key_scenario(&flows, 1.0);
         let results = run_scenario(&Scenario { append_rate: 5e6, steal_share, ..scenario }, 0);
-        assert!(results.shares[0] > 0.85 && results.late_percent < max_late_percent);
+        assert!(results.shares[0] > 0.75 && results.late_percent < max_late_percent);
         // The other slots' fetches have a share of 0.08.
-        assert!(results.fetch_share > 0.15 && results.refusal_count == 0);
+        assert!(results.fetch_share > 0.5 && results.refusal_count == 0);
+    }
+}
+
+#[test]
+fn single_keys_between_bulk_reads_precede_the_fetches_of_their_slots() {
+    let flows = [(Flow::Keys(ReadClass::Recovery), SCAN_BYTES)];
+    for divisor in [1.0, 10.0, 50.0] {
+        for key_read_count in [2, 10, 50] {
+            let scenario = Scenario { key_read_count, ..create_hot_key_scenario(&flows, divisor) };
+            let results = run_scenario(&scenario, 0);
+            assert!(results.shares[0] > 0.75 && results.late_percent == 0.0);
+            assert!((0.15..0.3).contains(&results.fetch_share));
+        }
     }
 }
 

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tercet_engine::Result;
-use tercet_log::message::ReadClass;
 
 use super::scrub::create_pacer;
 use super::{Server, read_clock};
@@ -15,7 +14,6 @@ use crate::scheduler::Flow;
 pub(super) const PLAN_INTERVAL: Duration = Duration::from_secs(5);
 /// Each new key costs a read, and one thread has one read in flight.
 const THREAD_COUNT: usize = 4;
-const FLOW: Flow = Flow::Scan(ReadClass::Maintenance);
 
 pub(super) fn update_copies(server: &Server) -> Result<()> {
     let batches = server.node.plan_hot_copies(read_clock())?;
@@ -23,8 +21,8 @@ pub(super) fn update_copies(server: &Server) -> Result<()> {
     let batches = Mutex::new(batches.into_iter());
     let take_batch = || batches.lock().next();
     let update_batches = || {
-        let engine = server.node.engine().with_step_pacer(create_pacer(server, FLOW));
-        let pace = &mut |byte_count| server.disk.pace_transfer(FLOW, byte_count);
+        let engine = server.node.engine().with_step_pacer(create_pacer(server, Flow::HotCopy));
+        let pace = &mut |byte_count| server.disk.pace_transfer(Flow::HotCopy, byte_count);
         std::iter::from_fn(take_batch).try_for_each(|batch| engine.update_hot_copies(&batch, pace))
     };
     thread::scope(|scope| {
