@@ -16,6 +16,7 @@ use crate::recovery::measure_recovery;
 use crate::report::Report;
 use crate::resources::read_usage;
 use crate::scaling::Limits;
+use crate::starvation::Starvation;
 use crate::takeover::{LogTail, WrittenTail, write_ballast};
 use crate::takeover_steps::measure_steps;
 use crate::testbed::{
@@ -23,7 +24,7 @@ use crate::testbed::{
     TercetConfig, Testbed, run_in_network_namespace, run_observed_schedule, start_packet_loss,
 };
 use crate::workload::WorkloadConfig;
-use crate::{cold, disk_usage, random_pauses, rebuild, surge, warmth};
+use crate::{cold, disk_usage, random_pauses, rebuild, starvation, surge, warmth};
 
 pub(crate) const FAULT_RUN_TIMEOUT: Duration = Duration::from_millis(250);
 const LOOP_DISK_BYTES: u64 = 32 << 30;
@@ -168,6 +169,17 @@ pub struct Experiment {
     #[arg(conflicts_with_all = ["faults", "measure_disk", "measure_fetches"])]
     pub random_pauses: Option<Duration>,
 
+    /// Take half of the CPU time of these nodes of Tercet, such as compute-0 or owner-0, from 5 s
+    /// after the warm-up on, and report the late requests and the moves
+    #[arg(long = "starve", value_name = "NODES")]
+    #[arg(conflicts_with_all = ["random_pauses", "log_tail", "resizes", "surge_factor"])]
+    #[arg(conflicts_with_all = ["measure_disk", "measure_fetches", "measure_rebuild", "measure_warmth"])]
+    pub starved_nodes: Option<String>,
+
+    /// How --starve does that
+    #[arg(long, default_value = "quota", requires = "starved_nodes")]
+    pub starvation: Starvation,
+
     /// After the preload, drop this share of the packets between Tercet's nodes. Requires root, ip
     /// and nft
     #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(1..100))]
@@ -265,6 +277,9 @@ impl Experiment {
             let (mut report, schedule) = match (&tail, self.random_pauses) {
                 (Some(tail), _) => tail.measure_round(self, testbed),
                 (_, Some(duration)) => random_pauses::measure_round(self, testbed, duration),
+                _ if let Some(selector) = &self.starved_nodes => {
+                    starvation::measure_round(self, testbed, selector)
+                }
                 _ if self.measure_rebuild => rebuild::measure_round(self, testbed),
                 _ if self.measure_warmth => warmth::measure_round(self, testbed),
                 _ if self.measure_disk => disk_usage::measure_round(self, testbed),
@@ -401,7 +416,11 @@ impl Experiment {
         let mut load = self.load.clone();
         let is_durable_peer = matches!(system.get_peer(), Some((_, Replication::Durable)));
         load.waitaof = is_durable_peer.then_some(load.waitaof.unwrap_or(WaitAof::Pipelined));
-        if !self.faults.is_empty() || !self.resizes.is_empty() || self.random_pauses.is_some() {
+        if !self.faults.is_empty()
+            || !self.resizes.is_empty()
+            || self.random_pauses.is_some()
+            || self.starved_nodes.is_some()
+        {
             load.timeout.get_or_insert(FAULT_RUN_TIMEOUT);
         }
         let endpoint = testbed.get_endpoint();

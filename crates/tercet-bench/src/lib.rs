@@ -23,6 +23,7 @@ pub mod recovery;
 pub mod report;
 pub mod resources;
 mod scaling;
+mod starvation;
 pub mod statistics;
 pub mod suite;
 mod surge;

@@ -95,6 +95,15 @@ pub fn sum_late_seconds_before(report: &Report, end_offset: Duration) -> f64 {
     merge_timelines(report).sum_late_seconds(0..get_window_index(end_offset))
 }
 
+/// Returns the late percentage of all requests whose intended send time is in `offsets`.
+pub fn compute_late_percent(report: &Report, offsets: Range<Duration>) -> f64 {
+    let (indexes, mut total) =
+        (get_window_index(offsets.start)..get_window_index(offsets.end), Window::default());
+    let windows = merge_timelines(report).0.into_iter();
+    windows.filter(|(index, _)| indexes.contains(index)).for_each(|(_, window)| total.add(window));
+    100.0 * total.late_count as f64 / total.request_count.max(1) as f64
+}
+
 /// Returns the end of the last late window of all slots, or zero.
 pub fn find_last_late_offset(report: &Report) -> Duration {
     let last_window = merge_timelines(report).0.into_iter().rfind(|(_, window)| window.is_late());

@@ -15,14 +15,19 @@ const STEPS: [(&str, &str, Duration); 6] = [
     ("last move s", "serving slots", Duration::MAX),
 ];
 
-/// Returns the steps that `logs` show after `fault_time`.
-pub(crate) fn measure_steps(logs: &[String], fault_time: SystemTime) -> Vec<(&'static str, f64)> {
+/// Returns the messages of `logs` after `fault_time`, each with its offset from that.
+pub(crate) fn list_events(logs: &[String], fault_time: SystemTime) -> Vec<(Duration, &str)> {
     let parse_event = |line| {
         let (time, message) = str::split_once(line, ' ')?;
         let offset = humantime::parse_rfc3339(time).ok()?.duration_since(fault_time).ok()?;
         Some((offset, message))
     };
-    let events = Vec::from_iter(logs.iter().flat_map(|log| log.lines()).filter_map(parse_event));
+    logs.iter().flat_map(|log| log.lines()).filter_map(parse_event).collect()
+}
+
+/// Returns the steps that `logs` show after `fault_time`.
+pub(crate) fn measure_steps(logs: &[String], fault_time: SystemTime) -> Vec<(&'static str, f64)> {
+    let events = list_events(logs, fault_time);
     let measure_step = |(name, expected, limit): (&'static str, &str, Duration)| {
         let matching =
             events.iter().filter(|(offset, message)| *offset < limit && message.contains(expected));

@@ -115,7 +115,7 @@ impl Fault {
     }
 }
 
-fn select_nodes(testbed: &dyn Testbed, names: &str) -> anyhow::Result<Vec<NodeIndex>> {
+pub(crate) fn select_nodes(testbed: &dyn Testbed, names: &str) -> anyhow::Result<Vec<NodeIndex>> {
     let nodes = testbed.get_nodes();
     let all_indexes = 0..nodes.len();
     let find_in_zone =

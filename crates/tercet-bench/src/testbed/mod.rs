@@ -17,10 +17,12 @@ use std::time::Instant;
 use anyhow::Context;
 use tercet_testkit::{Node, NodeIndex};
 
+pub(crate) use self::fault::select_nodes;
 pub use self::fault::{Fault, FaultKind, FaultTargets};
 pub(crate) use self::packet_loss::{run_in_network_namespace, start_packet_loss};
 pub use self::peer::{PeerCluster, PeerConfig, Replication};
 pub(crate) use self::process_tree::signal_process_trees;
+pub(crate) use self::read_limit::LimitedProcess;
 pub use self::read_limit::ReadLimit;
 pub use self::resize::Resize;
 pub use self::tercet::{TercetCluster, TercetConfig, sum_metric};

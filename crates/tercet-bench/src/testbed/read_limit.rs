@@ -1,6 +1,7 @@
-//! Limits on a process's disk reads, like those of a cloud volume.
+//! Limits on a process's disk reads, like those of a cloud volume, and on its CPU time.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 
@@ -12,7 +13,7 @@ pub struct ReadLimit {
     pub bytes_per_second: u64,
 }
 
-/// A block I/O cgroup of one process, until it is dropped. Requires root.
+/// A cgroup of one process, until it is dropped. Requires root.
 pub(crate) struct LimitedProcess {
     pid: u32,
     directory: PathBuf,
@@ -24,30 +25,46 @@ impl LimitedProcess {
     pub fn new(pid: u32, data_directory: &Path, limit: ReadLimit) -> anyhow::Result<Self> {
         let ReadLimit { reads_per_second, bytes_per_second } = limit;
         let device = find_disk_number(data_directory)?;
+        let v1_settings = [
+            ("blkio.throttle.read_iops_device", format!("{device} {reads_per_second}")),
+            ("blkio.throttle.read_bps_device", format!("{device} {bytes_per_second}")),
+        ];
+        let v2_value = format!("{device} riops={reads_per_second} rbps={bytes_per_second}");
+        Self::create_group(pid, "blkio", v1_settings, ("io.max", v2_value))
+    }
+
+    /// Lets `pid` run for `quota` in each `period`.
+    pub fn limit_cpu_time(pid: u32, quota: Duration, period: Duration) -> anyhow::Result<Self> {
+        let [quota, period] = [quota, period].map(|time| time.as_micros().to_string());
+        let v2_setting = ("cpu.max", format!("{quota} {period}"));
+        let v1_settings = [("cpu.cfs_period_us", period), ("cpu.cfs_quota_us", quota)];
+        Self::create_group(pid, "cpu", v1_settings, v2_setting)
+    }
+
+    /// The controller belongs to either cgroup v1 or v2, which name its files differently.
+    fn create_group(
+        pid: u32,
+        v1_controller: &str,
+        v1_settings: [(&str, String); 2],
+        v2_setting: (&str, String),
+    ) -> anyhow::Result<Self> {
         let groups = std::fs::read_to_string(format!("/proc/{pid}/cgroup"))?;
-        let find_group = |prefix| groups.lines().find_map(|line| Some(line.split_once(prefix)?.1));
-        // The controller belongs to either cgroup v1 or v2, which name it and its files differently.
-        let (root, group, settings) = match find_group(":blkio:/") {
-            Some(group) => (
-                Path::new(CGROUP_ROOT).join("blkio"),
-                group,
-                vec![
-                    ("blkio.throttle.read_iops_device", format!("{device} {reads_per_second}")),
-                    ("blkio.throttle.read_bps_device", format!("{device} {bytes_per_second}")),
-                ],
-            ),
-            None => (
-                CGROUP_ROOT.into(),
-                find_group("0::/").context("the process has no block I/O cgroup")?,
-                vec![(
-                    "io.max",
-                    format!("{device} riops={reads_per_second} rbps={bytes_per_second}"),
-                )],
-            ),
+        let find_group = |controller| {
+            groups.lines().find_map(|line| {
+                let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
+                controllers.split(',').any(|name| name == controller).then_some(group)
+            })
+        };
+        let (root, group, settings) = match find_group(v1_controller) {
+            Some(group) => (Path::new(CGROUP_ROOT).join(v1_controller), group, v1_settings.into()),
+            None => {
+                let group = find_group("").context("the process has no cgroup")?;
+                (CGROUP_ROOT.into(), group, vec![v2_setting])
+            }
         };
         let directory = root.join(format!("tercet-bench-{pid}"));
         std::fs::create_dir(&directory)
-            .with_context(|| format!("cannot create {directory:?}; disk limits require root"))?;
+            .with_context(|| format!("cannot create {directory:?}; limits require root"))?;
         let process = Self { pid, directory, original_directory: root.join(group) };
         for (name, value) in settings.into_iter().chain([("cgroup.procs", pid.to_string())]) {
             let path = process.directory.join(name);
