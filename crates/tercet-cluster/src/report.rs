@@ -150,10 +150,14 @@ pub struct ComputeReport {
     pub last_epoch: Option<Epoch>,
     /// The hot keys that a takeover by this node would need, and that do not fit in its memory.
     pub excess_hot_key_count: u64,
-    /// How long the requests of idle connections have lately waited in their sockets.
-    pub mean_queue_delay: Duration,
+    /// The time in which a new request would have been late in its socket; see [`crate::LateTimeMeter`].
+    pub late_time_percent: u8,
     /// A claim waits for the last records of a followed table. The node limits that wait.
     pub is_catching_up: bool,
+    /// The time in which it would have been late because the process did not run.
+    pub stalled_time_percent: u8,
+    /// The most time for which the commands of one slot have executed.
+    pub busiest_slot_time_percent: u8,
 }
 
 impl ComputeReport {

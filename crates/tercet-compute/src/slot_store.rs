@@ -17,6 +17,7 @@ use crate::replication::SlotLog;
 pub struct SlotUsage {
     /// Since the process started.
     pub operation_count: u64,
+    pub duration_ns: u64,
     pub key_count: u64,
     pub memory_bytes: u64,
 }

@@ -76,6 +76,8 @@ impl BalancePlanner {
             (topology.slots.ranges().iter())
                 .map(|(_, placement)| (placement.preferred_node, placement.assigned_owner.node))
                 .filter(|(preferred_node, owner)| preferred_node != owner)
+                // An uneven share may be what has made a node late.
+                .filter(|(preferred_node, _)| !round.slot_limits.contains_key(preferred_node))
                 .unzip();
         self.joining_nodes.retain(|node| incomplete_nodes.contains(node));
         self.spare_nodes.retain(|id| {
@@ -203,11 +205,13 @@ impl BalancePlanner {
             let report = round.liveness.get_compute_health(node).report;
             is_requested
                 || report.is_none_or(|report| {
-                    !report.is_saturated && report.partly_resident_slot_count == 0
+                    !report.is_saturated
+                        && report.partly_resident_slot_count == 0
+                        && !round.slot_limits.contains_key(&node)
                 })
         });
         let imbalance_time = self.imbalance_time.take().unwrap_or(now);
-        let has_lasted = weights.has_late_node || now >= imbalance_time + IMBALANCE_DELAY;
+        let has_lasted = now >= imbalance_time + IMBALANCE_DELAY;
         if !transfers.is_empty() && !is_requested && !has_lasted {
             self.imbalance_time = Some(imbalance_time);
             return;

@@ -78,14 +78,14 @@ pub fn scatter_ranges(
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum End {
+pub enum End {
     Last,
     First,
 }
 
 /// Splits off the part at `end` whose weight is nearest to `weight`, and returns it with the
 /// remainder. Returns `None` if the empty part is nearest.
-fn split_range(
+pub fn split_range(
     range: SlotRange,
     end: End,
     weight: f64,

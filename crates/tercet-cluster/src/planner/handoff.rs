@@ -4,12 +4,13 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tercet_log::{Epoch, Incarnation, NodeId, SlotRange, Time};
+use tercet_log::{Epoch, Incarnation, NodeId, Slot, SlotRange, Time};
 
 use super::Round;
 use super::balancing::BalancePlanner;
 use super::degradation::DegradationDetector;
 use super::liveness::Process;
+use super::offloading::{count_next_slots, is_offload};
 use super::preloads::{HandoffStarter, would_preload_cold_keys};
 use super::recipients::{Fallback, Loads, select_recipients};
 use super::timers::ConditionTimers;
@@ -228,7 +229,21 @@ fn return_slots(
         };
         (is_required || (has_clients && !topology.are_moves_frozen)).then_some((target, is_urgent))
     });
-    for (range, (target, is_urgent)) in returns {
+    let mut free_counts = BTreeMap::from_iter(
+        round
+            .slot_limits
+            .iter()
+            .map(|(&node, limit)| (node, limit.saturating_sub(count_next_slots(topology, node)))),
+    );
+    for (mut range, (target, is_urgent)) in returns {
+        if let Some(free_count) = free_counts.get_mut(&target) {
+            let slot_count = range.slot_count().min(*free_count);
+            if slot_count == 0 {
+                continue;
+            }
+            *free_count -= slot_count;
+            range = SlotRange::new(range.first, range.first + slot_count as Slot - 1);
+        }
         let max_preload = if is_urgent { Preload::LargeKeys } else { Preload::AllKeys };
         starter.start_handoff(round, range, target, max_preload);
     }
@@ -249,6 +264,7 @@ fn is_handoff_needed(
     let owner = placement.assigned_owner.node;
     let is_connected = round.liveness.get_compute_health(owner).is_connected;
     is_leaving(round, degradation, owner)
+        || (is_offload(round, placement) && is_connected)
         || (handoff.target == placement.preferred_node && !is_frozen && is_connected)
 }
 

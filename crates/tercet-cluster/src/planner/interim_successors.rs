@@ -43,7 +43,12 @@ impl InterimSuccessorPlanner {
 
     fn check_warmth(&mut self, round: &Round) -> bool {
         let Round { now, topology, liveness, .. } = *round;
-        if topology.slots.ranges().iter().any(|(_, placement)| is_displaced(topology, placement)) {
+        if topology
+            .slots
+            .ranges()
+            .iter()
+            .any(|(_, placement)| is_displaced(topology, round.slot_limits, placement))
+        {
             *self = Self::default();
             return false;
         }

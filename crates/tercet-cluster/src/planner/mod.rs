@@ -11,9 +11,11 @@ mod distribution;
 mod handoff;
 mod interim_successors;
 mod latency_statistics;
+mod lateness;
 mod learners;
 mod liveness;
 mod membership;
+mod offloading;
 mod partition;
 mod preloads;
 mod read_replicas;
@@ -21,7 +23,6 @@ mod recipients;
 mod registration;
 mod replicas;
 mod retries;
-mod slowness;
 mod status;
 mod successors;
 mod takeover;
@@ -42,12 +43,14 @@ use self::handoff::HandoffPlanner;
 use self::interim_successors::InterimSuccessorPlanner;
 use self::liveness::{Liveness, Process, Reports};
 use self::membership::MembershipPlanner;
+use self::offloading::OffloadPlanner;
 use self::read_replicas::ReadReplicaPlanner;
 use self::replicas::ReplicaPlanner;
 use self::retries::RetryDelays;
 use self::successors::SuccessorPlanner;
 use self::takeover::TakeoverPlanner;
 use self::weights::{LoadTracker, SlotWeights};
+use crate::slot_limits::SlotLimits;
 use crate::{
     ClientCommand, Command, ComputeReport, LeaderCommand, Placement, ReplicaSet, StorageReport,
     Topology,
@@ -68,6 +71,7 @@ pub struct PlannerConfig {
     /// The least quorum round trip at which a compute node can count as degraded.
     pub degraded_round_trip: Duration,
     /// If `false`, memory and request rate are ignored and every slot has the same weight.
+    /// Late nodes then keep their slots.
     pub is_weighted_by_load: bool,
     /// Both successors of each node follow its slots, and clients may read from them.
     pub has_read_replicas: bool,
@@ -103,6 +107,7 @@ pub struct Planner {
     takeovers: TakeoverPlanner,
     balancing: BalancePlanner,
     handoffs: HandoffPlanner,
+    offloads: OffloadPlanner,
     successors: SuccessorPlanner,
     interim_successors: InterimSuccessorPlanner,
     read_replicas: ReadReplicaPlanner,
@@ -117,6 +122,7 @@ struct Round<'a> {
     liveness: &'a Liveness<'a>,
     failed_owners: &'a mut RetryDelays<(Process, ReplicaSet)>,
     weights: &'a SlotWeights,
+    slot_limits: &'a SlotLimits,
     tolerance: Tolerance,
     commands: Vec<Command>,
 }
@@ -158,6 +164,7 @@ impl Planner {
             takeovers: TakeoverPlanner::default(),
             balancing: BalancePlanner::default(),
             handoffs: HandoffPlanner::default(),
+            offloads: OffloadPlanner::default(),
             successors: SuccessorPlanner::default(),
             interim_successors: InterimSuccessorPlanner::default(),
             read_replicas: ReadReplicaPlanner::default(),
@@ -225,8 +232,18 @@ impl Planner {
         }
         let (weights, commands) = (self.load.weights(), Vec::new());
         let failed_owners = &mut self.failed_owners;
-        let mut round =
-            Round { now, config, topology, liveness, failed_owners, weights, tolerance, commands };
+        let slot_limits = &topology.read_slot_limits();
+        let mut round = Round {
+            now,
+            config,
+            topology,
+            liveness,
+            failed_owners,
+            weights,
+            slot_limits,
+            tolerance,
+            commands,
+        };
 
         self.membership.plan_commands(&mut round);
         self.takeovers.record_start_times(&round);
@@ -239,6 +256,7 @@ impl Planner {
         self.degradation.plan_commands(&mut round);
         self.takeovers.plan_commands(&mut round);
         self.handoffs.plan_commands(&mut round, &mut self.balancing, &self.degradation);
+        self.offloads.plan_commands(&mut round);
         self.successors.plan_commands(&mut round);
         self.interim_successors.plan_commands(&mut round);
         self.read_replicas.plan_commands(&mut round);

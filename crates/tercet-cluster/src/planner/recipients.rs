@@ -46,20 +46,33 @@ impl Loads {
         let share = round.weights.get_weight(SlotRange::ALL) / preferred_nodes.len() as f64;
         let mut loads = Self { weights: BTreeMap::new(), temporary_groups: BTreeMap::new(), share };
         for (range, placement, group) in ranges {
-            loads.add_weight(placement.get_next_owner(), group, round.weights.get_weight(range));
+            let (node, weight) = (placement.get_next_owner(), round.weights.get_weight(range));
+            // A late node's slots must not cost their owner's other predecessors a warm takeover.
+            match round.slot_limits.contains_key(&group.preferred_node) {
+                true => loads.add_node_weight(node, weight),
+                false => loads.add_weight(node, group, weight),
+            }
         }
         loads
     }
 
-    fn add_weight(&mut self, node: NodeId, group: Group, weight: f64) {
+    pub fn get_share_weight(&self) -> f64 {
+        self.share
+    }
+
+    pub fn add_node_weight(&mut self, node: NodeId, weight: f64) {
         *self.weights.entry(node).or_default() += weight;
+    }
+
+    fn add_weight(&mut self, node: NodeId, group: Group, weight: f64) {
+        self.add_node_weight(node, weight);
         if node != group.preferred_node {
             self.temporary_groups.entry(node).or_default().insert(group);
         }
     }
 
     /// In shares.
-    fn get_load(&self, node: NodeId) -> f64 {
+    pub fn get_load(&self, node: NodeId) -> f64 {
         self.weights.get(&node).map_or(0.0, |weight| weight / self.share)
     }
 
@@ -173,7 +186,7 @@ fn collect_transfers(
             group_ranges[start..].iter().take_while(|(part, ..)| part.first <= range.last)
         {
             // A drain warms its target first, so slots can go straight to where they will stay.
-            let is_final_move = is_displaced(topology, placement)
+            let is_final_move = is_displaced(topology, round.slot_limits, placement)
                 && topology.compute_nodes[&source].is_draining
                 && round.liveness.get_compute_health(source).is_available();
             let find_interim_node = |slot| {
@@ -203,7 +216,11 @@ fn select_recipient(
 ) -> Option<NodeId> {
     let least_loaded_node = LazyCell::new(|| {
         let nodes = nodes.iter().copied().filter(|&node| filter(node));
-        nodes.min_by(|&left, &right| loads.get_load(left).total_cmp(&loads.get_load(right)))
+        let is_limited = |node| round.slot_limits.contains_key(&node);
+        nodes.min_by(|&left, &right| {
+            (is_limited(left).cmp(&is_limited(right)))
+                .then(loads.get_load(left).total_cmp(&loads.get_load(right)))
+        })
     });
     let has_capacity = |node| {
         let load = loads.get_load(node);

@@ -8,6 +8,7 @@ use tercet_log::{NodeId, QUORUM_SIZE, REPLICA_COUNT, SLOT_COUNT};
 
 use super::liveness::{Liveness, is_owner_healthy};
 use super::{Planner, bootstrap, diagnosis};
+use crate::slot_limits::SlotLimits;
 use crate::status::{
     ClusterStatus, ComputeStatus, ControllerStatus, NodeState, REPLACED_STATE_VERSION, RangeState,
     RangeStatus, StorageStatus,
@@ -40,7 +41,8 @@ impl Planner {
             controllers,
             ..Default::default()
         };
-        add_ranges(&mut status, self, topology, &liveness);
+        let limits = &topology.read_slot_limits();
+        add_ranges(&mut status, self, topology, limits, &liveness);
         add_nodes(&mut status, topology, &liveness);
 
         let loads = liveness.iter_compute_reports().flat_map(|(_, report)| &report.slots);
@@ -64,7 +66,11 @@ impl Planner {
 
         status.is_serving = status.slot_counts.serving == SLOT_COUNT;
         status.is_stable = status.is_serving
-            && topology.slots.ranges().iter().all(|(_, placement)| is_final(topology, placement))
+            && topology
+                .slots
+                .ranges()
+                .iter()
+                .all(|(_, placement)| is_final(topology, limits, placement))
             && !self.balancing.is_balance_pending(topology)
             && !self.replicas.is_balance_pending(topology);
         if topology.slots.is_empty()
@@ -93,6 +99,9 @@ impl Planner {
                 names.join(", ")
             ));
         }
+        let label = "Compute nodes that have fewer slots because their requests were late";
+        let addresses = limits.keys().map(|node| &topology.compute_nodes[node].address);
+        status.activities.extend(diagnosis::list_addresses(label, addresses));
         let import_lease = crate::ImportLease::find(topology);
         status.activities.extend(import_lease.and_then(|(_, lease)| lease.describe_activity()));
         status
@@ -100,24 +109,31 @@ impl Planner {
 }
 
 /// Whether no handoff or replica change is in progress or due.
-fn is_final(topology: &Topology, placement: &Placement) -> bool {
+fn is_final(topology: &Topology, limits: &SlotLimits, placement: &Placement) -> bool {
     let mut replicas = placement.replicas.iter().map(|node| &topology.storage_nodes[node]);
     placement.handoff.is_none()
         && placement.replica_change.is_none()
         && topology.compute_nodes[&placement.assigned_owner.node].is_active()
-        && (topology.are_moves_frozen || !is_displaced(topology, placement))
+        && (topology.are_moves_frozen || !is_displaced(topology, limits, placement))
         && replicas.all(|node| !node.is_draining && !node.is_superseded)
 }
 
-pub(super) fn is_displaced(topology: &Topology, placement: &Placement) -> bool {
+/// Whether the slots wait for a return.
+pub(super) fn is_displaced(
+    topology: &Topology,
+    limits: &SlotLimits,
+    placement: &Placement,
+) -> bool {
     placement.assigned_owner.node != placement.preferred_node
         && topology.compute_nodes[&placement.preferred_node].is_active()
+        && !limits.contains_key(&placement.preferred_node)
 }
 
 fn add_ranges(
     status: &mut ClusterStatus,
     planner: &Planner,
     topology: &Topology,
+    limits: &SlotLimits,
     liveness: &Liveness,
 ) {
     let counts = &mut status.slot_counts;
@@ -148,7 +164,7 @@ fn add_ranges(
             (&mut counts.in_handoff, placement.handoff.is_some()),
             (
                 &mut counts.displaced,
-                placement.handoff.is_none() && is_displaced(topology, placement),
+                placement.handoff.is_none() && is_displaced(topology, limits, placement),
             ),
             (&mut counts.in_replica_change, placement.replica_change.is_some()),
         ] {

@@ -7,10 +7,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tercet_log::{NodeId, SLOT_COUNT, SlotRange, Time};
+use tercet_log::{SLOT_COUNT, SlotRange, Time};
 
 use super::liveness::Liveness;
-use super::slowness::SlownessTracker;
 use crate::Topology;
 
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -27,8 +26,6 @@ const RATE_SMOOTHING_FACTOR: f64 = 1.0 / 15.0;
 pub struct SlotWeights {
     /// Element `i` is the weight of the slots before slot `i`.
     prefix_sums: Vec<f64>,
-    /// A node has been late for longer than a burst lasts, and still is.
-    pub has_late_node: bool,
 }
 
 impl SlotWeights {
@@ -50,7 +47,6 @@ struct SlotUsage {
 pub struct LoadTracker {
     usage: Vec<SlotUsage>,
     weights: SlotWeights,
-    slowness: SlownessTracker,
     next_update_time: Time,
 }
 
@@ -91,35 +87,14 @@ impl LoadTracker {
         let node_count = topology.compute_nodes.values().filter(|node| !node.is_down).count();
         let idle_weight = IDLE_NODE_WEIGHT * node_count.max(1) as f64 / SLOT_COUNT as f64;
         let min_memory_bytes = estimate_min_slot_bytes(topology, liveness);
-        let late_nodes = self.slowness.update_scores(now, topology, liveness);
-        self.raise_rates(topology, &late_nodes);
-        self.weights.has_late_node = self.slowness.is_growing(now);
-        let factors = topology.slots.ranges().iter().flat_map(|(range, placement)| {
-            let factor = self.slowness.get_slowness(placement.preferred_node);
-            std::iter::repeat_n(factor, range.slot_count())
-        });
-        let sums = self.usage.iter().zip(factors.chain(std::iter::repeat(1.0)));
-        let sums = sums.scan(0.0, |sum, (usage, factor)| {
+        let sums = self.usage.iter().scan(0.0, |sum, usage| {
             let weight = idle_weight
                 + usage.operations_per_second / operation_capacity
                 + usage.memory_bytes.max(min_memory_bytes) / memory_capacity;
-            *sum += weight * factor;
+            *sum += weight;
             Some(*sum)
         });
         self.weights.prefix_sums = [0.0].into_iter().chain(sums).collect();
-    }
-
-    /// A late node completes fewer operations than its clients offer, and would seem lightly loaded.
-    fn raise_rates(&mut self, topology: &Topology, late_nodes: &BTreeSet<NodeId>) {
-        let rates = self.usage.iter().map(|usage| usage.operations_per_second);
-        let mean_rate = rates.sum::<f64>() / SLOT_COUNT as f64;
-        for (range, placement) in topology.slots.ranges() {
-            if late_nodes.contains(&placement.assigned_owner.node) {
-                for usage in &mut self.usage[usize::from(range.first)..=usize::from(range.last)] {
-                    usage.operations_per_second = usage.operations_per_second.max(mean_rate);
-                }
-            }
-        }
     }
 }
 

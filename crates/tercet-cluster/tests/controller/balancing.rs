@@ -5,10 +5,11 @@ use std::time::Duration;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tercet_cluster::SlotLoad;
 use tercet_cluster::planner::{Planner, PlannerConfig};
 use tercet_cluster::status::NodeState;
+use tercet_cluster::{ClientCommand, SlotLoad};
 use tercet_log::{NodeId, SLOT_COUNT, SlotRange};
+use tercet_wire::ClusterVersion;
 
 use crate::mock_cluster::{MockCluster, ProcessState, SECOND, ZONES};
 
@@ -177,28 +178,6 @@ fn does_not_count_imbalance_during_failure() {
 }
 
 #[test]
-fn node_that_stays_saturated_gives_away_up_to_three_quarters_of_its_share_unless_many_are() {
-    for (saturated_count, seconds, expected) in
-        [(1, 10, 99..101), (1, 30, 55..80), (1, 400, 22..33), (4, 400, 99..101)]
-    {
-        let mut cluster = MockCluster::start(12, 6);
-        cluster.add_data();
-        let nodes = find_up_nodes(&cluster);
-        let set_saturated = |cluster: &mut MockCluster, is_saturated| {
-            for &node in &nodes[..saturated_count] {
-                cluster.get_node_mut(node).is_saturated = is_saturated;
-            }
-        };
-        set_saturated(&mut cluster, true);
-        cluster.run_for(seconds * SECOND);
-        set_saturated(&mut cluster, false);
-        cluster.assert_no_slot_moves(120 * SECOND);
-        let percent = cluster.count_slots(nodes[0]) * 12 * 100 / SLOT_COUNT;
-        assert!(expected.contains(&percent), "{percent}% with {saturated_count} saturated nodes");
-    }
-}
-
-#[test]
 fn saturated_node_only_gives_slots_away_although_it_completes_few_operations() {
     let mut cluster = MockCluster::start(6, 6);
     let slow_node = cluster.get_owner(0);
@@ -206,7 +185,9 @@ fn saturated_node_only_gives_slots_away_although_it_completes_few_operations() {
         let rate = if cluster.get_owner(slot) == slow_node { 10 } else { 600 };
         set_slot_load(&mut cluster, slot, rate, 1);
     }
-    cluster.get_node_mut(slow_node).is_saturated = true;
+    cluster.execute_command(ClientCommand::RaiseClusterVersion(ClusterVersion::MAX)).unwrap();
+    let node = cluster.get_node_mut(slow_node);
+    (node.is_saturated, node.late_time_percent) = (true, 100);
     let mut slot_count = cluster.count_slots(slow_node);
     for _ in 0..200 {
         cluster.run_for(SECOND);
@@ -214,52 +195,6 @@ fn saturated_node_only_gives_slots_away_although_it_completes_few_operations() {
         assert!(slot_count <= previous_count, "{slot_count} slots after {previous_count}");
     }
     assert!(slot_count < SLOT_COUNT / 12, "{slot_count}");
-}
-
-/// Its queue is empty at times, as when all of its few connections await a commit.
-#[test]
-fn node_whose_requests_queue_gives_slots_away_within_half_a_minute() {
-    let mut cluster = MockCluster::start(6, 6);
-    cluster.add_data();
-    let slow_node = cluster.get_owner(0);
-    cluster.get_node_mut(slow_node).queue_delay = SECOND / 50;
-    cluster.run_for(30 * SECOND);
-    assert!(cluster.count_slots(slow_node) < SLOT_COUNT / 6 * 9 / 10);
-}
-
-#[test]
-fn starved_node_gives_slots_away_within_the_outage_limit() {
-    let mut cluster = MockCluster::start(6, 6);
-    cluster.add_data();
-    let slow_node = cluster.get_owner(0);
-    let initial_count = cluster.count_slots(slow_node);
-    cluster.get_node_mut(slow_node).queue_delay = SECOND / 10;
-    cluster.run_for(10 * SECOND);
-    tercet_testkit::expect_known_failure(match cluster.count_slots(slow_node) < initial_count {
-        true => Ok(()),
-        false => Err("the node has all of its slots after 10 s".to_owned()),
-    });
-}
-
-/// The delays are too short for an evacuation.
-#[test]
-fn node_whose_packets_are_often_delayed_gives_slots_away_although_all_are_at_times() {
-    let mut cluster = MockCluster::start(12, 6);
-    cluster.add_data();
-    let nodes = find_up_nodes(&cluster);
-    for second in 0..900 {
-        for (index, &node) in nodes.iter().enumerate() {
-            let is_starved = index == 0 && second >= 600 && second % 2 == 0;
-            let is_delayed = is_starved || second % nodes.len() == index;
-            cluster.get_node_mut(node).link_delay = SECOND / 80 * u32::from(is_delayed);
-        }
-        match second {
-            ..600 => cluster.assert_no_slot_moves(SECOND),
-            _ => cluster.run_for(SECOND),
-        }
-    }
-    let percent = cluster.count_slots(nodes[0]) * 12 * 100 / SLOT_COUNT;
-    assert!((22..33).contains(&percent), "{percent}%");
 }
 
 #[test]

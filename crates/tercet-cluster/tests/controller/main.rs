@@ -6,6 +6,7 @@ mod evacuation;
 mod failed_links;
 mod launch;
 mod mock_cluster;
+mod offloading;
 mod overload;
 mod read_replicas;
 mod registration;

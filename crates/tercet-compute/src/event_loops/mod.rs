@@ -5,7 +5,7 @@
 mod balancer;
 mod busy_polling;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
+use tercet_cluster::LateTimeMeter;
 use tercet_log::Time;
 use tercet_net::clock::read_monotonic_ns;
 use tercet_net::threads::spawn_configured_runtime;
@@ -35,8 +36,7 @@ thread_local! {
     static IS_SATURATED: Cell<bool> = const { Cell::new(false) };
     /// When the loop last became busy or idle.
     static PERIOD_START_NS: Cell<u64> = const { Cell::new(0) };
-    /// The sum and the number of the queue delays since the last probe.
-    static QUEUE_DELAYS: Cell<(Duration, u32)> = const { Cell::new((Duration::ZERO, 0)) };
+    static LATE_TIME: RefCell<LateTimeMeter> = LateTimeMeter::new(Time(read_monotonic_ns())).into();
     static IDLE_NS: Cell<u64> = const { Cell::new(0) };
     /// What [`run_in_spare_time`] may still use.
     static SPARE_NS: Cell<u64> = const { Cell::new(0) };
@@ -52,11 +52,10 @@ pub(crate) fn record_backlog(has_backlog: bool) {
     IS_SATURATED.set(IS_SATURATED.get() && has_backlog);
 }
 
-/// Call for input that has waited in its socket for the calling event loop, and not for earlier input.
-#[inline]
-pub(crate) fn record_queue_delay(delay: Duration) {
-    let (sum, count) = QUEUE_DELAYS.get();
-    QUEUE_DELAYS.set((sum.saturating_add(delay), count.saturating_add(1)));
+/// Call for input that has waited since `start_time` for the calling event loop, and not for earlier input.
+#[cold]
+pub(crate) fn record_socket_wait(start_time: Time, now: Time) {
+    LATE_TIME.with_borrow_mut(|meter| meter.record_wait(start_time, now));
 }
 
 /// Whether the calling event loop has run out of tasks since the last call.
@@ -85,7 +84,8 @@ pub(crate) fn count_event_loops(thread_count: usize) -> usize {
 pub struct LoopLoad {
     /// All loops that can serve clients at once have had a backlog throughout.
     pub is_saturated: bool,
-    pub mean_queue_delay: Duration,
+    /// The mean of the active loops; see [`LateTimeMeter`].
+    pub late_time_percent: u8,
 }
 
 /// One single-threaded runtime per thread. A task on one may call `spawn_local`.
@@ -163,19 +163,21 @@ impl EventLoops {
             handle.spawn(async move {
                 // A loop without requests has no rounds.
                 event_loops.report_load(index);
-                (IS_SATURATED.replace(HAS_BACKLOG.get()), QUEUE_DELAYS.take())
+                let now = Time(read_monotonic_ns());
+                let late_percent = LATE_TIME.with_borrow_mut(|meter| meter.take_percent(now));
+                (IS_SATURATED.replace(HAS_BACKLOG.get()), late_percent)
             })
         }));
-        let (mut saturated_count, mut delay_sum, mut delay_count) = (0, Duration::ZERO, 0);
+        let (mut saturated_count, mut late_percent_sum) = (0, 0);
         for task in tasks {
-            let (is_saturated, (sum, count)) =
+            let (is_saturated, late_percent) =
                 task.await.expect("event loops run until the process exits");
             saturated_count += usize::from(is_saturated);
-            (delay_sum, delay_count) = (delay_sum + sum, count.saturating_add(delay_count));
+            late_percent_sum += usize::from(late_percent);
         }
         LoopLoad {
             is_saturated: saturated_count >= self.thread_count,
-            mean_queue_delay: delay_sum / delay_count.max(1),
+            late_time_percent: (late_percent_sum / self.get_active_count()).min(100) as u8,
         }
     }
 }

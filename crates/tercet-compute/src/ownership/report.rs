@@ -1,6 +1,7 @@
 //! Reports load, memory and latency to the controller and to Prometheus.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,8 +10,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tercet_cluster::{
-    COMPUTE_REPORT_INTERVAL, ComputeReport, LatencyWindow, ROUND_TRIP_SAMPLE_INTERVAL,
-    RoundTripWindow, SlotLoad,
+    COMPUTE_REPORT_INTERVAL, ComputeReport, LateTimeMeter, LatencyWindow,
+    ROUND_TRIP_SAMPLE_INTERVAL, RoundTripWindow, SlotLoad, compute_time_percent,
 };
 use tercet_controller_client::ControllerClient;
 use tercet_log::{NodeId, SLOT_COUNT, SlotRange};
@@ -19,7 +20,7 @@ use tokio::sync::watch;
 use super::drain::ReleaseDelays;
 use crate::event_loops::LoopLoad;
 use crate::follower_ports::FollowerPorts;
-use crate::replication::Replicator;
+use crate::replication::{Replicator, read_time};
 use crate::residency::ResidencyManager;
 use crate::slot_store::SlotStore;
 
@@ -27,6 +28,8 @@ const SAMPLES_PER_REPORT: u128 =
     COMPUTE_REPORT_INTERVAL.as_millis() / ROUND_TRIP_SAMPLE_INTERVAL.as_millis();
 /// The load rate adapts every 100 ms.
 const SAMPLES_PER_ADAPTATION: u128 = 100 / ROUND_TRIP_SAMPLE_INTERVAL.as_millis();
+/// How often a node with requests checks that it runs. A stall seems shorter by up to this.
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) struct Reporter {
     pub node_id: NodeId,
@@ -52,14 +55,20 @@ impl Reporter {
     }
 
     async fn run(self, commit_duration: Histogram, served_slots: Gauge) {
-        let mut operation_counts = vec![0; SLOT_COUNT];
+        let mut slot_totals = vec![(0, 0); SLOT_COUNT];
+        let (mut stalls, mut has_requests) = (LateTimeMeter::new(read_time()), false);
         let mut round_trips = RoundTripWindow::default();
         let mut storage_delays = BTreeMap::new();
         loop {
             let (start, refused_count) = (Instant::now(), self.residency.get_refused_fetch_count());
-            let latencies = self.sample_latencies(&mut round_trips, &mut storage_delays).await;
-            let elapsed_seconds = start.elapsed().as_secs_f64();
-            let mut slots = Vec::new();
+            let latencies = tokio::select! {
+                biased;
+                never = measure_stalls(&mut stalls), if has_requests => match never {},
+                latencies = self.sample_latencies(&mut round_trips, &mut storage_delays) => latencies,
+            };
+            let (elapsed, stalled_time_percent) =
+                (start.elapsed(), stalls.take_percent(read_time()));
+            let (mut slots, mut max_duration_ns) = (Vec::new(), 0);
             let ranges = self.controller.get_topology().slots.project(|placement| {
                 Some(placement.advertised_owner.filter(|owner| owner.node == self.node_id)?.epoch)
             });
@@ -67,15 +76,20 @@ impl Reporter {
             for (range, _) in ranges {
                 slots.extend(range.iter().map(|slot| {
                     let statistics = self.slots.get_usage(slot);
-                    let count = statistics.operation_count;
-                    let old_count =
-                        std::mem::replace(&mut operation_counts[usize::from(slot)], count);
+                    let (count, duration_ns) = (statistics.operation_count, statistics.duration_ns);
+                    let (old_count, old_duration_ns) = std::mem::replace(
+                        &mut slot_totals[usize::from(slot)],
+                        (count, duration_ns),
+                    );
+                    max_duration_ns =
+                        duration_ns.saturating_sub(old_duration_ns).max(max_duration_ns);
                     let operations_per_second =
-                        (count.saturating_sub(old_count) as f64 / elapsed_seconds) as u32;
+                        (count.saturating_sub(old_count) as f64 / elapsed.as_secs_f64()) as u32;
                     SlotLoad { slot, operations_per_second, memory_bytes: statistics.memory_bytes }
                 }));
             }
             served_slots.set(slots.len() as i64);
+            has_requests = slots.iter().any(|load| load.operations_per_second > 0);
             slots.retain(|load| load.operations_per_second > 0 || load.memory_bytes > 0);
 
             latencies.iter().for_each(|latency| commit_duration.observe(latency.as_secs_f64()));
@@ -105,7 +119,12 @@ impl Reporter {
                     .filter_map(|(&node, window)| Some((node, window.get_median()?)))
                     .collect(),
                 cross_zone_delay: round_trips.get_cross_zone_delay(),
-                mean_queue_delay: self.loop_load.load().mean_queue_delay,
+                late_time_percent: self.loop_load.load().late_time_percent,
+                stalled_time_percent,
+                busiest_slot_time_percent: compute_time_percent(
+                    Duration::from_nanos(max_duration_ns),
+                    elapsed,
+                ),
                 is_saturated: self.loop_load.load().is_saturated
                     || self.residency.get_refused_fetch_count() > refused_count,
                 commit_latency: compute_mean(&latencies),
@@ -164,6 +183,15 @@ impl Reporter {
     fn collect_zone_round_trips(&self) -> Vec<(String, Duration)> {
         let topology = self.controller.get_topology();
         topology.compute_zone_round_trips(self.replicator.collect_round_trips())
+    }
+}
+
+/// Sockets do not show a stall during which every connection awaits a reply.
+async fn measure_stalls(meter: &mut LateTimeMeter) -> Infallible {
+    loop {
+        let deadline = read_time() + STALL_CHECK_INTERVAL;
+        tokio::time::sleep(STALL_CHECK_INTERVAL).await;
+        meter.record_wait(deadline, read_time());
     }
 }
 

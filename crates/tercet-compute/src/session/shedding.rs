@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tercet_cluster::LATE_DELAY;
 use tercet_commands::{CommandError, CommandResult, Handler, Refusal, resolve_command};
 use tercet_log::{Slot, Time};
 use tercet_pipeline::{Admission, QueuedInput};
@@ -9,7 +10,7 @@ use tercet_resp::RequestParser;
 
 use super::parking::abandon_requests;
 use super::{Session, SessionState};
-use crate::event_loops::record_queue_delay;
+use crate::event_loops::record_socket_wait;
 use crate::replication::read_time;
 use crate::statistics::Total;
 use crate::worker::LongTimeSlice;
@@ -45,7 +46,11 @@ impl Session {
         let mut shedder = self.worker.load_shedder.borrow_mut();
         if let Some(state) = self.state.as_mut().filter(|_| is_idle) {
             state.send_time = shedder.estimate_send_time(input);
-            record_queue_delay(queue_delay);
+        }
+        if queue_delay > LATE_DELAY && input.is_whole_backlog {
+            let now = read_time();
+            let receive_time = Time(now.0.saturating_sub(queue_delay.as_nanos() as u64));
+            record_socket_wait(receive_time.max(self.output_time), now);
         }
         shedder.admit_input(input)
     }

@@ -134,6 +134,7 @@ impl SlotStore for Slots {
         let statistics = self.get_statistics(slot);
         SlotUsage {
             operation_count: statistics.operation_count.get(),
+            duration_ns: statistics.duration_ns.get(),
             key_count: statistics.key_count.get(),
             memory_bytes: statistics.memory_bytes.get(),
         }

@@ -56,6 +56,7 @@ fn golden_controller_messages() {
         .add_message::<status::RangeStatus>("range row")
         .add_message::<status::BackupStatus>("backup status")
         .add_message::<tercet_cluster::ReadReplicaListing>("read replica listing")
+        .add_message::<tercet_cluster::SlotLimit>("slot limit")
         .add_message::<tercet_cluster::DiskInventory>("disk inventory")
         .check_file("controller-messages");
 }

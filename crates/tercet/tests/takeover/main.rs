@@ -6,6 +6,7 @@ mod hot_copies;
 mod hot_keys;
 mod random_commands;
 mod resizing;
+mod starved_node;
 mod zone_reads;
 
 use std::collections::BTreeSet;
