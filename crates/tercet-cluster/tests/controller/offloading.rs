@@ -47,15 +47,15 @@ struct Model {
 
 impl Model {
     fn start(seed: u64) -> Self {
-        Self::start_with_version(seed, ClusterVersion::MAX)
+        Self::start_cluster(seed, NODE_COUNT, ClusterVersion::MAX)
     }
 
-    fn start_with_version(seed: u64, version: ClusterVersion) -> Self {
-        let mut cluster = MockCluster::start(NODE_COUNT, 6);
+    fn start_cluster(seed: u64, node_count: usize, version: ClusterVersion) -> Self {
+        let mut cluster = MockCluster::start(node_count, 6);
         cluster.execute_command(ClientCommand::RaiseClusterVersion(version)).unwrap();
         let nodes = Vec::from_iter(cluster.get_topology().compute_nodes.keys().copied());
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mean_rate = NODE_OPERATION_RATE * SLOT_STRIDE as f64 / SHARE as f64;
+        let mean_rate = NODE_OPERATION_RATE * SLOT_STRIDE as f64 / (SLOT_COUNT / node_count) as f64;
         let slots = SlotRange::ALL.iter().step_by(SLOT_STRIDE);
         let mut model = Self {
             offered_rates: slots
@@ -352,7 +352,7 @@ fn nothing_moves_for_noise_or_a_burst() {
 #[test]
 fn nothing_moves_before_version_7_or_while_moves_are_frozen() {
     for (version, is_frozen) in [(6, false), (7, true)] {
-        let mut model = Model::start_with_version(1, ClusterVersion(version));
+        let mut model = Model::start_cluster(1, NODE_COUNT, ClusterVersion(version));
         model.cluster.execute_command(ClientCommand::SetMovesFrozen(is_frozen)).unwrap();
         model.machines.insert(model.nodes[0], STOLEN);
         model.assert_no_slot_moves(30 * SECOND);
@@ -428,4 +428,18 @@ fn node_whose_packets_are_often_delayed_gives_slots_away_unless_its_replicas_are
         assert_eq!(percent < 33, !is_storage_slow, "{percent}%");
         assert_eq!(model.round_times.is_empty(), is_storage_slow);
     }
+}
+
+/// In a cluster of three, one late node is a third of all.
+#[test]
+fn starved_node_gives_slots_away_within_the_outage_limit() {
+    let mut model = Model::start_cluster(1, 3, ClusterVersion::MAX);
+    let node = model.select_node();
+    let initial_count = model.cluster.count_slots(node);
+    model.machines.insert(node, STOLEN);
+    model.run_for(10 * SECOND);
+    tercet_testkit::expect_known_failure(match model.cluster.count_slots(node) < initial_count {
+        true => Ok(()),
+        false => Err("the node has all of its slots after 10 s".to_owned()),
+    });
 }
