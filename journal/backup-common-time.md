@@ -41,6 +41,8 @@ A replica ends its pause after 0.5 s by closing the connection, so an answer to 
 | Owners withhold their replies | Needs every owner, also one that is cut off or starting, and a connection from the tool to the compute nodes |
 | Probe until two probes agree | Never ends under load |
 | Owners wait out the clocks' uncertainty before each reply | Would fix `--time` too, but adds up to 1 s to every write while a zone is down |
+| Every owner takes the earlier of two clocks while a zone is down | An owner that has read the third clock keeps the median, so the owners would still differ |
+| Count a difference of 100 ms as a dispute | A killed backup would then end without any cut |
 | Pause for every increment | Would fix the end of a killed backup, but stops all writes for about 15 ms every 2 s |
 | **Pause the replicas for the last increment** | Works with a zone down. The longest write during a backup took 16 to 19 ms instead of 5 to 17 ms |
 

@@ -11,10 +11,11 @@
 
 ## After a complete copy
 
-- **Symptom:** by reading, and in a test of one node. A slot whose copy was complete has no marker, so its former member voted with an empty or partial log. So did a node that followed the old topology without a restart.
+- **Symptom:** with six storage nodes, three completed and cancelled drains and 24 compute restarts, 18 of 40 keys read as absent, and a later recovery of the replicas did not bring them back. A slot whose copy was complete has no marker, so its former member voted with an empty or partial log. So did a node that followed the old topology without a restart.
 - **Cause:** the node cannot tell a lost topology from a switch that it has missed, and assumed the switch.
 - **Fix:** it need not tell them apart. A former member that becomes a member again, and was no learner just before, is stale for that slot. After a real switch both retained replicas have every record, so it only catches up.
   After a lost topology, two such replicas block the claim, and the new replicas keep their data for `tercet recover-replicas`. The verdict is saved before the promise that replaces its evidence.
+- **Result:** in the same run, those 18 keys got `TRYAGAIN`, and all were right after `tercet recover-replicas`. It takes a minute, so only the unit tests are kept.
 - **Rejected:** reports that name the replica change. They need a new field in the topology, and miss a learner whose copy was complete and not cancelled.
 - **Tests:** `former_member_that_starts_as_a_member_does_not_vote_even_after_another_restart`, `former_member_votes_at_once_only_if_it_returns_as_a_learner`.
 - **Cost:** a former member that restarts just as its switch completes needs both peers for the next claim. No format changes.

@@ -5,3 +5,4 @@
 - **Cause.** ioredis drops a node whose connection has closed, and reloads its map only after a redirect or a failed command.
 - **No server can fix it.** Once its list is empty, the client sends nothing. Before that, SCAN goes to a node's own connection, on which the library follows no redirect, and nothing shows a node which others the client has dropped.
 - **Remedy.** The documented `slotsRefreshInterval`, or `refreshSlotsCache` before a scan, with which the same run found all keys.
+- **Test.** `scan_of_ioredis_is_complete_after_a_rolling_restart`, expected to fail.

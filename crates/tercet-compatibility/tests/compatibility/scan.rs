@@ -57,6 +57,29 @@ fn scan_iter_with_one_page_for_each_node_is_complete_after_a_drain() {
 }
 
 #[test]
+fn scan_of_ioredis_is_complete_after_a_rolling_restart() {
+    let mut cluster = Cluster::start();
+    let resume_file = cluster.directory().join("resume");
+    let mut command = build_script_command("nodejs/scan.js");
+    command.arg(&resume_file).arg(cluster.port().to_string());
+    let pid = start_paused_scan(&mut cluster, &mut command);
+    for index in cluster.find_nodes(Role::Compute)[..2].to_vec() {
+        let address = cluster.node(index).address.clone();
+        cluster.restart(index);
+        wait_until("the node serves", DEFAULT_TIMEOUT, || {
+            cluster.node(index).fetch_path("/ready").contains(" 200 ")
+                && (cluster.connect().refresh_slot_map())
+                    .is_ok_and(|owners| owners.iter().any(|owner| owner.address == address))
+        });
+    }
+    std::fs::write(resume_file, "").unwrap();
+    let output = wait_for_success(cluster.processes_mut(), pid, "scan");
+    assert!(output.contains("missing keys: "), "{output}");
+    let is_complete = output.contains("missing keys: 0");
+    tercet_testkit::expect_known_failure(if is_complete { Ok(()) } else { Err(output) });
+}
+
+#[test]
 fn glide_keeps_sending_requests_if_a_node_is_added_during_a_scan() {
     let builder = Cluster::builder().added_nodes(3);
     // The library's deadlock needs a redirect while the scan reloads the map.
