@@ -50,7 +50,8 @@ pub(super) const WARMING_CASES: &[Case] = &[
     ("baseline", ALONE, "--fault pause:controller-0@5s+1ms"),
     ("cold-node", ALONE, "--fault kill:compute-0,compute-1@5s"),
     ("cold-zone", ALONE, "--fault kill:zone-a@5s --fault kill:compute-1,compute-4@5s+0s --duration 2m"),
-    ("cold-cluster", ALONE, "--fault kill:compute,storage@5s+0s --duration 3m"),
+    // A storage node replays its memtable from the WAL.
+    ("cold-cluster", ALONE, "--fault kill:compute,storage@5s+0s --duration 3m --scaled-env TERCET_MEMTABLE_SIZE=64MiB"),
     ("node-takeover", ALONE, "--fault kill:compute-0@5s"),
     ("node-restart", ALONE, "--fault kill:compute-0@5s+0s --duration 2m"),
     ("node-return", ALONE, "--fault pause:compute-0@5s+15s"),

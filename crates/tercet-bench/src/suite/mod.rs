@@ -115,7 +115,7 @@ impl SuiteConfig {
                     // keeps one slot of the full size.
                     "--population --players 3000000 --slots 1638 --rate 150000 --scale-down 136 \
                      --storage-nodes 3 --disk-iops 3000 --node-memory 16GiB \
-                     --scaled-env TERCET_MEMTABLE_SIZE=64MiB --scaled-env TERCET_SCRUB_RATE=20MB \
+                     --scaled-env TERCET_SCRUB_RATE=20MB \
                      --scaled-env TERCET_MAX_RETAINED_WAL=4GiB --leaderboard-members 4000 \
                      --compute-threads 1 --threads 1 --no-busy-poll --duration 65s \
                      --wait-for-successors --measure-warmth",
