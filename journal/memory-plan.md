@@ -61,6 +61,23 @@ checks the resident size before each chunk, and gives up at 90% of the memory.
 
 With these changes, the workloads other than tracking peaked at 235 to 717 MiB, and streams with millions of pending entries at 922.
 
+## The overcommit permits reserve their memory
+
+At 2 TB the peak of a node with 16 GiB was 8 GiB, and its `--max-memory` of 7.3 GB did not hold two shares of hot keys. A fifth of the memory was set aside for the one connection and the one script that may exceed their budgets.
+Another fifth was the tables' own margin, from which large results already reserved.
+
+| Option, for 16 GiB | `--max-memory` | Verdict |
+|---|---|---|
+| Writes wait from 110% on, and the clients' budget is halved | 8.8 GB | Not built. It lowers two limits, and still falls short |
+| **A permit reserves from the tables' margin while it is held** | 9.3 GB | Chosen. Both permits fit beside full tables, so neither causes eviction. Only the headroom of writes shrinks meanwhile |
+| The same with a smaller margin | Over 10 GB | Not built. A large request would then wait for eviction, and for freed pages to be released |
+
+| Workload, in a cgroup of 1,024 MiB; one run each | Peak, MiB | Before |
+|---|---|---|
+| HGETALL of 16 hashes of 20 MB, and 360 stalled connections | 777 | 752 |
+| HLEN of 4 hashes of 160 MB | 838 | 789 to 808 |
+| 200 MB of followed keys, and their takeover under that load | 782 | Not run |
+
 ## Open
 
 Socket buffers count only in cgroup v2, whose memory controller the test machine lacks. `TCP_NOTSENT_LOWAT` would bound the unsent bytes of each

@@ -9,9 +9,10 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crossbeam_utils::CachePadded;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 
 use crate::config::ComputeConfig;
+use crate::overcommit::Overcommit;
 use crate::script_memory::ScriptMemory;
 
 /// A connection that holds at most this much is not counted, so it writes no shared counter.
@@ -21,7 +22,7 @@ pub(crate) struct ClientMemory {
     pub limit_bytes: usize,
     /// Excludes the connection that has the overcommit permit.
     used_bytes: CachePadded<AtomicUsize>,
-    pub overcommit_permit: Semaphore,
+    pub overcommit: Overcommit,
     /// The number of connections that were closed because they held memory without progress.
     pub reclaimed_connection_count: AtomicUsize,
     /// Notified when a killed connection has released its charge.
@@ -35,7 +36,7 @@ impl ClientMemory {
         Self {
             limit_bytes: limit_bytes as usize,
             used_bytes: Default::default(),
-            overcommit_permit: Semaphore::new(1),
+            overcommit: Overcommit::new(config.max_operation_bytes),
             reclaimed_connection_count: AtomicUsize::new(0),
             reclaim_notification: Notify::new(),
             scripts: ScriptMemory::new(limit_bytes as usize / 2, config.max_operation_bytes),

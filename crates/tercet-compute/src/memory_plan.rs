@@ -8,7 +8,7 @@ use crate::config::ComputeConfig;
 /// Threads, slots, the script cache and the queues of appends and messages.
 const FIXED_BYTES: u64 = 256 << 20;
 /// The peak of the tables, in percent of `--max-memory`: the level at which writes wait, free blocks,
-/// and the large keys that are being built.
+/// and the large keys that are being built. Large results and both overcommit permits reserve from it too.
 const TABLE_PEAK_PERCENT: u64 = 150;
 /// The budget of scripts is half that of connections.
 const CLIENT_PEAK_PERCENT: u64 = 150;
@@ -22,9 +22,8 @@ const CONNECTION_DIVISOR: u64 = 16;
 const OPERATION_DIVISOR: u64 = 30;
 /// A larger operation would exceed the limits on requests and records, or the heap of a script.
 const MAX_OPERATION_BYTES: u64 = 2 << 30;
-/// One connection and one script may exceed their budgets. Each can hold its data as input, as
-/// effects and as a record.
-const OPERATION_COPY_COUNT: u64 = 6;
+/// The holder of an overcommit permit can have its data as input, as effects and as a record.
+pub(crate) const OPERATION_COPY_COUNT: u64 = 3;
 /// The keys that clients track get this fraction of an operation's share.
 const TRACKING_DIVISOR: u64 = 4;
 
@@ -77,7 +76,6 @@ impl MemoryPlan {
     fn get_peak_bytes(&self) -> u64 {
         let scale = |bytes: u64, percent| (bytes / 100).saturating_mul(percent);
         (FIXED_BYTES + self.connection_count * CONNECTION_BYTES)
-            .saturating_add(self.operation_bytes * OPERATION_COPY_COUNT)
             .saturating_add(self.operation_bytes / TRACKING_DIVISOR)
             .saturating_add(scale(self.table_bytes, TABLE_PEAK_PERCENT))
             .saturating_add(scale(self.client_bytes, CLIENT_PEAK_PERCENT))
@@ -147,6 +145,22 @@ mod tests {
     fn node_of_16_gib_admits_the_largest_string_and_10_000_connections() {
         let plan = MemoryPlan::new(16 << 30, None, None, 65_000);
         assert!(plan.operation_bytes > 513 << 20 && plan.connection_count > 10_000, "{plan:?}");
+    }
+
+    #[test]
+    fn full_tables_leave_room_for_both_overcommit_permits() {
+        for total_bytes in (1..4000).map(|count| (256 + count * 256) << 20) {
+            let plan = MemoryPlan::new(total_bytes, None, None, 65_000);
+            let permit_bytes = 2 * OPERATION_COPY_COUNT * plan.operation_bytes;
+            let required_bytes = plan.table_bytes / 100 * 110 + permit_bytes;
+            assert!(required_bytes <= plan.get_table_capacity(total_bytes), "{total_bytes}");
+        }
+    }
+
+    #[test]
+    fn node_of_16_gib_holds_two_shares_of_4_gb_of_hot_keys() {
+        let plan = MemoryPlan::new(16 << 30, None, None, 65_000);
+        assert!(plan.table_bytes > 9_200_000_000, "{plan:?}");
     }
 
     #[test]

@@ -6,13 +6,15 @@
 
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::overcommit::{Overcommit, OvercommitPermit};
+
 /// Charges are multiples of this size, and the first unit of each script is free.
 const UNIT_BYTES: usize = 256 << 10;
 
 pub(crate) struct ScriptMemory {
     unit_count: usize,
     units: Semaphore,
-    overcommit_permit: Semaphore,
+    pub overcommit: Overcommit,
     /// Also bounds the script that has the overcommit permit.
     pub max_script_bytes: usize,
 }
@@ -20,8 +22,8 @@ pub(crate) struct ScriptMemory {
 impl ScriptMemory {
     pub fn new(limit_bytes: usize, max_script_bytes: usize) -> Self {
         let unit_count = (limit_bytes / UNIT_BYTES).min(u32::MAX as usize);
-        let (units, overcommit_permit) = (Semaphore::new(unit_count), Semaphore::new(1));
-        Self { unit_count, units, overcommit_permit, max_script_bytes }
+        let (units, overcommit) = (Semaphore::new(unit_count), Overcommit::new(max_script_bytes));
+        Self { unit_count, units, overcommit, max_script_bytes }
     }
 
     /// Excludes the script that has the overcommit permit.
@@ -34,7 +36,7 @@ impl ScriptMemory {
 pub(crate) struct ScriptCharge {
     memory: &'static ScriptMemory,
     units: SemaphorePermit<'static>,
-    overcommit_permit: Option<SemaphorePermit<'static>>,
+    overcommit_permit: Option<OvercommitPermit>,
     /// The heap and the buffers that the interpreter has asked for.
     pub interpreter_bytes: usize,
     /// The reply of the script's last command.
@@ -83,15 +85,7 @@ impl ScriptCharge {
                     .is_ok())
     }
 
-    /// Scripts get the permit in the order of these calls.
-    pub fn request_overcommit_permit(
-        &self,
-    ) -> impl Future<Output = SemaphorePermit<'static>> + use<> {
-        let request = self.memory.overcommit_permit.acquire();
-        async { request.await.expect("the semaphore is never closed") }
-    }
-
-    pub fn set_overcommit_permit(&mut self, permit: SemaphorePermit<'static>) {
+    pub fn set_overcommit_permit(&mut self, permit: OvercommitPermit) {
         self.overcommit_permit = Some(permit);
         self.units.split(self.units.num_permits());
     }

@@ -194,7 +194,8 @@ impl ServerContext<'_> {
     /// Waits until the running script's charge covers what it has asked for. A failure rolls the
     /// execution back.
     pub(super) async fn wait_for_script_memory(&mut self) -> CommandResult {
-        let mut request = pin!(self.execution.get_script_charge().request_overcommit_permit());
+        let overcommit = &self.node.client_memory.scripts.overcommit;
+        let mut request = pin!(overcommit.acquire_permit(&self.node.ownership.residency.memory));
         let start = Instant::now();
         while !self.execution.try_raise_script_charge() {
             if self.execution.get_script_charge().is_oversized {

@@ -119,7 +119,8 @@ impl MemoryBudget {
     }
 
     pub fn is_exhausted(&self) -> bool {
-        self.used_bytes() >= self.refusal_bytes.load(Relaxed)
+        let write_limit = self.working.get_write_limit().max(self.limit_bytes());
+        self.used_bytes() >= self.refusal_bytes.load(Relaxed).min(write_limit)
     }
 
     /// Whether the usage is well above the limit, and eviction is still reducing it.

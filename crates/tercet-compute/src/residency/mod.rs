@@ -55,7 +55,7 @@ use self::reader::{ReadStream, StorageReader};
 use self::reloads::RecentLoads;
 pub(crate) use self::replica_fetch::ReplicaFetchStatus;
 use self::replica_fetch::ReplicaFetches;
-pub(crate) use self::working_memory::Reservation;
+pub(crate) use self::working_memory::{OvercommitReservation, Reservation};
 use crate::config::ComputeConfig;
 use crate::event_loops::EventLoops;
 use crate::replication::{SlotLog, read_storage_time_ms, read_time};

@@ -1,4 +1,5 @@
-//! Memory for the large results of commands, which is reserved before they execute.
+//! Memory for the large results of commands, which is reserved before they execute, and for the
+//! connection and the script that exceed their budgets.
 //!
 //! It comes out of the tables' share of `--total-memory`. A reservation that does not fit beside the
 //! tables makes eviction lower them, and waits for that.
@@ -23,6 +24,8 @@ pub(super) struct WorkingMemory {
     /// The most that tables and reservations may take together.
     capacity_bytes: u64,
     reserved_bytes: AtomicU64,
+    /// The sum of the [`OvercommitReservation`]s, including those that wait.
+    overcommit_bytes: AtomicU64,
     /// What the waiting reservations lack.
     requested_bytes: AtomicU64,
     /// New reservations wait in turn, so that eviction makes room for only one of them.
@@ -31,23 +34,36 @@ pub(super) struct WorkingMemory {
 
 impl WorkingMemory {
     pub fn new(capacity_bytes: u64) -> Self {
-        let (reserved_bytes, requested_bytes, queue) = Default::default();
-        Self { capacity_bytes, reserved_bytes, requested_bytes, queue }
+        let (reserved_bytes, overcommit_bytes, requested_bytes, queue) = Default::default();
+        Self { capacity_bytes, reserved_bytes, overcommit_bytes, requested_bytes, queue }
     }
 
     pub fn get_reserved_bytes(&self) -> u64 {
         self.reserved_bytes.load(Relaxed)
     }
 
+    fn get_remaining_capacity(&self) -> u64 {
+        self.capacity_bytes.saturating_sub(self.overcommit_bytes.load(Relaxed))
+    }
+
     /// The size of the tables that leaves room for `byte_count`.
     fn get_max_table_bytes(&self, byte_count: u64) -> u64 {
-        self.capacity_bytes.saturating_sub(byte_count) / TABLE_OVERHEAD_PERCENT * 100
+        self.get_remaining_capacity().saturating_sub(byte_count) / TABLE_OVERHEAD_PERCENT * 100
+    }
+
+    /// The size beyond which writes would take the memory of an [`OvercommitReservation`].
+    pub fn get_write_limit(&self) -> u64 {
+        if self.overcommit_bytes.load(Relaxed) == 0 {
+            u64::MAX
+        } else {
+            self.get_max_table_bytes(0)
+        }
     }
 
     /// How far below `limit_bytes` the tables must stay, for the reserved and the requested memory.
     pub fn get_displaced_bytes(&self, limit_bytes: u64) -> u64 {
         match self.get_reserved_bytes() + self.requested_bytes.load(Relaxed) {
-            0 => 0,
+            0 if self.overcommit_bytes.load(Relaxed) == 0 => 0,
             byte_count => limit_bytes.saturating_sub(self.get_max_table_bytes(byte_count)),
         }
     }
@@ -140,7 +156,7 @@ impl Reservation {
         let free_bytes = memory.measure_free_bytes();
         let add_bytes = |reserved_bytes: u64| {
             let new_bytes = reserved_bytes + byte_count;
-            let fits = new_bytes <= working.capacity_bytes
+            let fits = new_bytes <= working.get_remaining_capacity()
                 && table_bytes <= working.get_max_table_bytes(new_bytes)
                 && new_bytes - self.byte_count <= free_bytes;
             fits.then_some(new_bytes)
@@ -157,11 +173,52 @@ impl Drop for Reservation {
     }
 }
 
+/// The memory for the holder of an overcommit permit, until it is dropped. It precedes the waiting
+/// reservations of commands, since the holder's own command may be among them.
+pub(crate) struct OvercommitReservation {
+    working: &'static WorkingMemory,
+    byte_count: u64,
+}
+
+impl OvercommitReservation {
+    /// It waits only if the tables are far above their limit, or commands have reserved much.
+    pub async fn acquire(memory: &'static MemoryBudget, byte_count: u64) -> Self {
+        let working = &memory.working;
+        working.overcommit_bytes.fetch_add(byte_count, Relaxed);
+        let reservation = Self { working, byte_count };
+        while memory.used_bytes() > working.get_max_table_bytes(working.get_reserved_bytes()) {
+            sleep(RETRY_INTERVAL).await;
+        }
+        reservation
+    }
+}
+
+impl Drop for OvercommitReservation {
+    fn drop(&mut self) {
+        self.working.overcommit_bytes.fetch_sub(self.byte_count, Relaxed);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
 
     use super::*;
+
+    #[tokio::test]
+    async fn overcommit_waits_for_eviction_and_then_limits_writes_and_reservations() {
+        let memory = &*Box::leak(Box::new(MemoryBudget::new(10_000, u64::MAX, 15_000)));
+        memory.followed_bytes.store(11_000, Relaxed);
+        let first = OvercommitReservation::acquire(memory, 1800).now_or_never();
+        assert!(first.is_some() && !memory.is_exhausted());
+        let mut second = pin!(OvercommitReservation::acquire(memory, 1800));
+        assert!(second.as_mut().now_or_never().is_none() && memory.is_exhausted());
+        memory.followed_bytes.store(10_000, Relaxed);
+        let second = second.await;
+        assert!(!memory.is_exhausted() && !Reservation::new(memory).try_add(1000));
+        drop((first, second));
+        assert!(Reservation::new(memory).try_add(1000));
+    }
 
     #[tokio::test]
     async fn reservation_that_followed_tables_block_fails_at_once() {

@@ -22,7 +22,7 @@ pub(super) async fn close_stalled_connections(node: &'static Node) {
     loop {
         _ = tokio::time::timeout(CHECK_INTERVAL, wake_waiters_on_reclaim(node)).await;
         let (previous_marks, now) = (std::mem::take(&mut progress_marks), Instant::now());
-        if !memory.is_constrained() && memory.overcommit_permit.available_permits() > 0 {
+        if !memory.is_constrained() && memory.overcommit.is_available() {
             continue;
         }
         let clients = node.clients.collect_all();

@@ -120,7 +120,7 @@ async fn run_delegate(
     (delegate.is_inside_pipeline, delegate.is_delegate) = (true, true);
     delegate.replies.may_defer_replies = false;
     // The connection's own session goes on accounting for the request and its reply.
-    delegate.memory_account = Arc::new(MemoryAccount::new(&node.client_memory, client.clone()));
+    delegate.memory_account = Arc::new(MemoryAccount::new(node, client.clone()));
     let mut request = &input.bytes[range];
     loop {
         delegate.poll_operation();

@@ -7,21 +7,21 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::{Context, Poll};
 
 use parking_lot::Mutex;
-use tokio::sync::{AcquireError, SemaphorePermit};
 
 use crate::client_memory::{ClientMemory, UNCHARGED_BYTES};
 use crate::clients::Client;
+use crate::node::Node;
+use crate::overcommit::OvercommitPermit as Permit;
+use crate::residency::MemoryBudget;
 
 /// The most that one turn adds by reading and by commands that make no reservation.
 const MAX_UNRESERVED_BYTES: usize = 1 << 20;
-
-type Permit = SemaphorePermit<'static>;
 
 #[derive(Default)]
 enum OvercommitPermit {
     #[default]
     None,
-    Requested(Pin<Box<dyn Future<Output = Result<Permit, AcquireError>> + Send>>),
+    Requested(Pin<Box<dyn Future<Output = Permit> + Send>>),
     Held {
         _permit: Permit,
     },
@@ -51,13 +51,15 @@ pub(crate) struct MemoryAccount {
     session_bytes: AtomicUsize,
     charge: Mutex<Charge>,
     memory: &'static ClientMemory,
+    table_memory: &'static MemoryBudget,
     client: Arc<Client>,
 }
 
 impl MemoryAccount {
-    pub fn new(memory: &'static ClientMemory, client: Arc<Client>) -> Self {
+    pub fn new(node: &'static Node, client: Arc<Client>) -> Self {
         let (is_active, operation_bytes, session_bytes, charge) = Default::default();
-        Self { is_active, operation_bytes, session_bytes, charge, memory, client }
+        let (memory, table_memory) = (&node.client_memory, &node.ownership.residency.memory);
+        Self { is_active, operation_bytes, session_bytes, charge, memory, table_memory, client }
     }
 
     fn try_charge(&self, charge: &mut Charge, held_bytes: usize, max_used_bytes: usize) -> bool {
@@ -74,8 +76,8 @@ impl MemoryAccount {
     fn poll_overcommit_permit(&self, charge: &mut Charge) -> bool {
         if let OvercommitPermit::None = charge.overcommit_permit {
             self.is_active.store(true, Relaxed);
-            charge.overcommit_permit =
-                OvercommitPermit::Requested(Box::pin(self.memory.overcommit_permit.acquire()));
+            let request = self.memory.overcommit.acquire_permit(self.table_memory);
+            charge.overcommit_permit = OvercommitPermit::Requested(Box::pin(request));
         }
         let OvercommitPermit::Requested(request) = &mut charge.overcommit_permit else {
             return true;
@@ -84,8 +86,7 @@ impl MemoryAccount {
         charge.is_waiting = result.is_pending();
         self.client.activity.awaits_memory.store(result.is_pending(), Relaxed);
         let Poll::Ready(permit) = result else { return false };
-        charge.overcommit_permit =
-            OvercommitPermit::Held { _permit: permit.expect("the semaphore is never closed") };
+        charge.overcommit_permit = OvercommitPermit::Held { _permit: permit };
         self.client.activity.has_overcommit_permit.store(true, Relaxed);
         self.memory.release_charge(std::mem::take(&mut charge.bytes));
         true

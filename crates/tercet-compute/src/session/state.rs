@@ -128,10 +128,7 @@ impl SessionState {
         Self {
             node: worker.node,
             worker,
-            memory_account: Arc::new(MemoryAccount::new(
-                &worker.node.client_memory,
-                client.clone(),
-            )),
+            memory_account: Arc::new(MemoryAccount::new(worker.node, client.clone())),
             awaited_reply_bytes: None,
             is_single_request: false,
             working_memory: None,

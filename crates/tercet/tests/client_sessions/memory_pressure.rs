@@ -107,7 +107,7 @@ fn one_request_reply_or_script_gets_a_share_of_the_total_memory() {
     let mut client = Client::connect_to_first(&cluster);
     client.0.set_timeout(DEFAULT_TIMEOUT);
     let max_memory = client.read_info_counter("maxmemory");
-    assert!((300_000_000..400_000_000).contains(&max_memory), "maxmemory is {max_memory}");
+    assert!((400_000_000..500_000_000).contains(&max_memory), "maxmemory is {max_memory}");
     assert_eq!(client.read_info_counter("maxclients"), 768);
 
     let format_script = |megabytes| {

@@ -5,7 +5,7 @@ use tercet_testkit::{Cluster, DEFAULT_TIMEOUT};
 use crate::large_keys::{fill_key, restart_node};
 use crate::support::{Client, configure_single_node, read_peak_rss_bytes, start_single_node};
 
-/// It leaves 115 MB for `--max-memory`, and 170 MB for the tables and the results together.
+/// It leaves 148 MB for `--max-memory`, and 220 MB for the tables and the results together.
 const TOTAL_BYTES: usize = 512 << 20;
 
 fn start_small_node() -> (Cluster, Client) {
@@ -32,7 +32,7 @@ fn push_elements(client: &mut Client, key: &str, element_count: usize) {
 fn result_that_cannot_fit_is_refused_and_changes_nothing() {
     let (cluster, mut client) = start_small_node();
     push_elements(&mut client, "{t}list", 12_000_000);
-    fill_key(&mut client, "{t}set", 40_000, "'SADD', key, value");
+    fill_key(&mut client, "{t}set", 64_000, "'SADD', key, value");
     client.assert_replies("SETRANGE {t}1 999999 x\nSETRANGE {t}text 15000 x", "1000000 | 15001");
     for command in [
         "SORT_RO {t}list LIMIT 11000000 1",

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use tercet_resp::encode_request;
-use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role};
+use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, wait_until};
 
 const LIMIT_BYTES: usize = 1 << 30;
 const LOAD_DURATION: Duration = Duration::from_secs(20);
@@ -104,14 +104,22 @@ fn build_script(script: &str, key: &str) -> Vec<u8> {
 #[ignore = "requires root"]
 fn node_in_a_memory_cgroup_survives_large_replies_and_stalled_connections() {
     let hashes = HashWorkload { key_count: 16, field_count: 20_000, command: "HGETALL" };
-    run_in_cgroup(hashes, 800, 360);
+    run_in_cgroup(hashes, 800, 360, 1);
 }
 
 /// Each hash takes over half of `--max-memory`, and all are in constant use.
 #[test]
 #[ignore = "requires root"]
 fn node_in_a_memory_cgroup_survives_loads_of_large_keys() {
-    run_in_cgroup(HashWorkload { key_count: 4, field_count: 160_000, command: "HLEN" }, 100, 0);
+    run_in_cgroup(HashWorkload { key_count: 4, field_count: 160_000, command: "HLEN" }, 100, 0, 1);
+}
+
+/// The node's memory is full of followed keys, which eviction cannot free, until it claims them.
+#[test]
+#[ignore = "requires root"]
+fn node_in_a_memory_cgroup_survives_a_takeover_beside_large_commands() {
+    let hashes = HashWorkload { key_count: 8, field_count: 20_000, command: "HGETALL" };
+    run_in_cgroup(hashes, 1200, 100, 2);
 }
 
 /// Hashes with fields of 1 kB, which are read with `command`.
@@ -122,12 +130,19 @@ struct HashWorkload {
 }
 
 /// Writes large values and runs large scripts while `hashes` and strings of 500 kB are read.
-fn run_in_cgroup(hashes: HashWorkload, string_count: usize, stalled_connection_count: usize) {
+/// The other nodes are killed after half of that time.
+fn run_in_cgroup(
+    hashes: HashWorkload,
+    string_count: usize,
+    stalled_connection_count: usize,
+    node_count: u16,
+) {
     // It is declared first, so that it is dropped after the cluster's processes have ended.
     let cgroup;
-    let mut cluster = Cluster::builder().compute_nodes(1).threads(4).start();
+    let mut cluster = Cluster::builder().compute_nodes(node_count).threads(4).start();
     cgroup = MemoryCgroup::create(LIMIT_BYTES, cluster.port());
-    let node = cluster.find_nodes(Role::Compute)[0];
+    let mut other_nodes = cluster.find_nodes(Role::Compute);
+    let node = other_nodes.remove(0);
     cluster.node_mut(node).argv.splice(..0, cgroup.build_prefix());
     cluster.restart(node);
     let (address, mut client) = (cluster.node(node).address.clone(), cluster.connect());
@@ -143,6 +158,14 @@ fn run_in_cgroup(hashes: HashWorkload, string_count: usize, stalled_connection_c
         client.call_until_success(["SET", &format!("string{index}"), &"x".repeat(500_000)]);
     }
     client.call_until_success(["SET", "reply", &"x".repeat(2 << 20)]);
+
+    let mut other_keys = Vec::from_iter((0..string_count).map(|index| format!("string{index}")));
+    other_keys.retain(|key| !other_nodes.is_empty() && cluster.find_owner(key) != node);
+    wait_until("the node to follow 200 MB", 2 * DEFAULT_TIMEOUT, || {
+        other_keys.iter().for_each(|key| _ = client.call_until_success(["STRLEN", key]));
+        other_keys.is_empty()
+            || cluster.node(node).read_metric("tercet_compute_followed_bytes") > 200_000_000
+    });
 
     let value = vec![1; 300_000_000];
     let build_set = |prefix: &'static str, length: usize| {
@@ -206,7 +229,9 @@ fn run_in_cgroup(hashes: HashWorkload, string_count: usize, stalled_connection_c
                     |index| scope.spawn(move || group.run_client(address, index, is_stopped));
                 Vec::from_iter((0..group.client_count).map(spawn))
             }));
-        std::thread::sleep(LOAD_DURATION);
+        std::thread::sleep(LOAD_DURATION / 2);
+        cluster.kill_nodes(&other_nodes);
+        std::thread::sleep(LOAD_DURATION / 2);
         is_stopped.store(true, Relaxed);
         let join = |thread: std::thread::ScopedJoinHandle<usize>| thread.join().unwrap();
         threads.into_iter().map(|threads| threads.into_iter().map(join).sum()).collect()
