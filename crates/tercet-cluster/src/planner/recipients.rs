@@ -17,6 +17,11 @@ use crate::{ComputeNode, Placement, push_range};
 /// In shares. It applies only from a node's second group of other nodes: even a hot group is better
 /// off where its large keys are resident.
 const MAX_LOAD: f64 = 1.9;
+/// In shares. A group's successor has its hot keys, and may exceed [`MAX_LOAD`] up to this, if its
+/// request rate then stays below [`MAX_WARM_RATE_PER_THREAD`] or no other node has much less load.
+const MAX_WARM_LOAD: f64 = 2.2;
+/// About half of what an event loop can serve.
+const MAX_WARM_RATE_PER_THREAD: f64 = 30_000.0;
 /// In shares. A smaller difference in load does not justify a recipient without the large keys.
 const MIN_LOAD_DIFFERENCE: f64 = 0.25;
 
@@ -110,7 +115,12 @@ pub fn select_recipients(
     let mut eligible_nodes = BTreeMap::new();
     let (mut loads, mut assignments) = (Loads::new(round), Vec::new());
     let mut interim_sources = BTreeMap::new();
-    for ((group, source, interim_node), transfer) in collect_transfers(round, ranges) {
+    // A group that has lost its successor must not take the capacity of another group's.
+    let mut transfers = Vec::from_iter(collect_transfers(round, ranges));
+    transfers.sort_by_cached_key(|&((group, ..), _)| {
+        find_successor(round, group).is_none_or(|node| sources.contains(&node))
+    });
+    for ((group, source, interim_node), transfer) in transfers {
         // An interim successor follows the slots of many nodes, and has the capacity for one more.
         let interim_node =
             interim_node.filter(|&node| *interim_sources.entry(node).or_insert(source) == source);
@@ -207,6 +217,24 @@ fn collect_transfers(
     transfers
 }
 
+/// The node that has the hot keys of `group` while all nodes work, if it is available.
+fn find_successor(round: &Round, group: Group) -> Option<NodeId> {
+    let (id, node) = round.topology.iter_candidates(group).nth(1)?;
+    (node.is_active() && round.liveness.get_compute_health(id).is_available()).then_some(id)
+}
+
+/// Whether `node` has the CPU time for `load` shares, judging by the request rate of its own.
+fn can_serve_load(round: &Round, node: NodeId, load: f64) -> bool {
+    let Some(report) = round.liveness.get_compute_health(node).report else { return false };
+    let own_slots = report.slots.iter().filter(|usage| {
+        round.topology.slots.get(usage.slot).is_some_and(|next| next.preferred_node == node)
+    });
+    let rate: f64 = own_slots.map(|usage| f64::from(usage.operations_per_second)).sum();
+    let max_rate = MAX_WARM_RATE_PER_THREAD * f64::from(report.thread_count);
+    // An idle node has no hot keys that would justify the imbalance.
+    !report.is_saturated && rate > 0.0 && rate * load <= max_rate
+}
+
 fn select_recipient(
     round: &Round,
     loads: &Loads,
@@ -224,10 +252,17 @@ fn select_recipient(
     });
     let has_capacity = |node| {
         let load = loads.get_load(node);
+        let new_load = load + weight / loads.share;
+        let is_warmth_preferred = || {
+            least_loaded_node
+                .is_some_and(|other| load < loads.get_load(other) + MIN_LOAD_DIFFERENCE)
+                || round.topology.has_hot_key_lists() && can_serve_load(round, node, new_load)
+        };
         node == group.preferred_node
             || !loads.would_overload(node, group, weight)
-            || least_loaded_node
-                .is_some_and(|other| load < loads.get_load(other) + MIN_LOAD_DIFFERENCE)
+            || (find_successor(round, group) == Some(node)
+                && new_load <= MAX_WARM_LOAD
+                && is_warmth_preferred())
     };
     (round.topology.iter_candidates(group).map(|(node, _)| node))
         .find(|&node| nodes.contains(&node) && filter(node) && has_capacity(node))

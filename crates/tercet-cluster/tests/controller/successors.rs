@@ -79,6 +79,35 @@ fn spreads_groups_when_successor_has_already_taken_one() {
 }
 
 #[test]
+fn successor_of_two_failed_nodes_gets_the_groups_that_it_holds_as_far_as_its_rate_allows() {
+    let zone_pairs = [[0, 3000], [0, 6000], [3000, 6000]];
+    for (rate_per_slot, expected_count) in [(100, 2), (500, 1)] {
+        for (slots, delay) in zone_pairs.into_iter().zip([0, 0, 1].map(|count| count * SECOND)) {
+            let mut cluster = MockCluster::start(6, 6);
+            let version = tercet_wire::ClusterVersion::MAX;
+            cluster.execute_command(ClientCommand::RaiseClusterVersion(version)).unwrap();
+            for slot in (0..SLOT_COUNT as Slot).step_by(64) {
+                let load = SlotLoad { slot, operations_per_second: rate_per_slot, memory_bytes: 1 };
+                cluster.slot_loads.insert(slot, load);
+            }
+            cluster.run_for(SECOND);
+            let nodes = slots.map(|slot| cluster.get_owner(slot));
+            let mut successors = collect_successors(&cluster);
+            successors.retain(|&slot, _| nodes.contains(&cluster.get_owner(slot)));
+            successors.retain(|_, successor| !nodes.contains(successor));
+            for (node, delay) in nodes.into_iter().zip([delay, 2 * SECOND]) {
+                cluster.get_node_mut(node).state = ProcessState::Killed;
+                cluster.run_for(delay);
+            }
+            let warm_slots =
+                successors.iter().filter(|(slot, id)| cluster.get_owner(**slot) == **id);
+            assert_eq!(warm_slots.count() / (SLOT_COUNT / 12), expected_count, "{slots:?}");
+            assert!(get_max_slot_count(&cluster) <= SLOT_COUNT * (2 + expected_count) / 12 + 3);
+        }
+    }
+}
+
+#[test]
 fn hot_group_goes_to_its_successor_and_stays_while_frozen() {
     let mut cluster = MockCluster::start(6, 6);
     cluster.run_for(SECOND);
