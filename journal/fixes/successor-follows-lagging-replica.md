@@ -6,6 +6,6 @@
 - **Fix:** a returning node [follows another zone](../warm-returns.md). A replica now also fails a followed slot as soon as it knows of a gap, so that any follower turns to the next one.
   A claimant reports that it is catching up, and then gets 4 s.
 - **Rejected:** a shorter wait at the claimant, which would drop tables that are about to be current. Failing the slots that have no attached owner, which would stop the log's readers while no compute node runs.
-- **Limit:** a replica that only its owner cannot reach does not know of its gap. A takeover in that time reads the missing records within those 3 s, or serves without the table.
+- **Limit:** a replica that only its owner cannot reach does not know of its gap. [Its successors detect that](successor-follows-unreachable-replica.md).
 - **Tests:** `lagging_replica_does_not_report_the_end_of_a_log_to_a_follower`, `claim_that_waits_for_its_followed_table_gets_four_seconds`, `return_waits_for_the_end_of_the_log_at_a_replica_in_another_zone`.
 - **Cost:** followers read across zones while their replica catches up, and for up to 30 s more. One field in the compute report.

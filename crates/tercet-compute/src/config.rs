@@ -113,8 +113,8 @@ pub struct OwnershipConfig {
     #[arg(long, value_name = "SIZE", value_parser = parse_size, default_value = "10GB")]
     pub max_total_load_rate: ByteSize,
 
-    /// Largest share of a node's data that its successors hold as hot keys, to serve them at once after a takeover
-    #[arg(long, value_name = "PERCENT", default_value_t = 14, value_parser = clap::value_parser!(u8).range(..=100))]
+    /// Limit on the share of a node's resident data that its successors hold as hot keys, to serve them at once after a takeover
+    #[arg(long, value_name = "PERCENT", default_value_t = 100, value_parser = clap::value_parser!(u8).range(..=100))]
     pub hot_set_percent: u8,
 
     /// Number of threads that load slots [default: one per two cores, at most 4]

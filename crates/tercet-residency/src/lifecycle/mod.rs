@@ -143,6 +143,8 @@ impl Lifecycle {
             self.scheduler.enable_continuous_streams();
         }
         self.scheduler.serves_reads = topology.has_read_replicas();
+        let get_boot_count = |&node| (node, topology.get_min_boot_count(node));
+        self.scheduler.set_boot_counts(topology.storage_nodes.keys().map(get_boot_count).collect());
         self.reserved_epoch_count = topology.get_reserved_epoch_count();
         let old_placements = mem::replace(&mut self.placements, topology.slots.clone());
         for (range, placement) in topology.slots.find_changes(&old_placements) {

@@ -72,7 +72,7 @@ impl Lifecycle {
                     self.scheduler.mark_loaded(slot, is_empty);
                 }
             }
-            _ => {}
+            _ => self.scheduler.set_replicas(slot, placement.replicas),
         }
         let is_preloading = placement.handoff.is_some_and(|handoff| {
             handoff.target == self.node && handoff.phase == HandoffPhase::Preloading

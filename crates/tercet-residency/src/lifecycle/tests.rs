@@ -8,7 +8,7 @@ use tercet_log::writer::Claim;
 use super::*;
 use crate::load::Work;
 use crate::scheduler::catch_up::MIN_CATCH_UP_TIMEOUT;
-use crate::scheduler::tests::{add_warm_table, count_held_keys, create_config};
+use crate::scheduler::tests::{add_warm_table, count_held_keys, create_config, get_replicas};
 
 const LOCAL: NodeId = NodeId(10);
 const OTHER: NodeId = NodeId(11);
@@ -314,4 +314,14 @@ fn successor_keeps_its_followed_table_while_it_is_degraded_or_down() {
         lifecycle.take_actions(Time(0) + Duration::from_secs(1), MEMORY);
         assert_eq!(count_held_keys(&lifecycle.scheduler, 0), key_count);
     }
+}
+
+#[test]
+fn owner_learns_of_a_new_replica() {
+    let (mut lifecycle, replicas) = (start_serving(), [1, 2, 4].map(NodeId));
+    apply_placement(
+        &mut lifecycle,
+        Placement { replicas, ..make_placement((LOCAL, 2), (LOCAL, 2)) },
+    );
+    assert_eq!(get_replicas(&lifecycle.scheduler, 0), replicas);
 }

@@ -22,19 +22,20 @@ pub(crate) struct Listing {
 }
 
 impl<H: Host> Run<'_, H> {
-    pub(super) async fn list_slots(&mut self, has_hot_keys: bool) {
+    pub(super) async fn list_slots(&mut self, has_hot_keys: bool, checks_lag: bool) {
         let destinations = self.load.destinations.iter().filter(|next| !next.is_cancelled());
         let mut remaining = BTreeMap::from_iter(destinations.map(|next| (next.slot, next.clone())));
-        if let Err(error) = self.receive_listings(&mut remaining, has_hot_keys).await {
+        if let Err(error) = self.receive_listings(&mut remaining, has_hot_keys, checks_lag).await {
             tracing::debug!(%error, "cannot list slots");
         }
-        self.retry_work(Work::List { has_hot_keys }, remaining.into_values());
+        self.retry_work(Work::List { has_hot_keys, checks_lag }, remaining.into_values());
     }
 
     async fn receive_listings(
         &mut self,
         remaining: &mut BTreeMap<Slot, Arc<Destination>>,
         has_hot_keys: bool,
+        checks_lag: bool,
     ) -> io::Result<()> {
         let create_target = |&slot| ReadTarget { slot, owner_epoch: None, min_lsn: 0 };
         let targets = Vec::from_iter(remaining.keys().map(create_target));
@@ -61,7 +62,9 @@ impl<H: Host> Run<'_, H> {
             targets,
             min_key_bytes: self.host.get_large_key_bytes(),
         };
-        let mut stream = self.host.open_stream(self.build_request(slot, operation)).await?;
+        let mut request = self.build_request(slot, operation);
+        request.replica_offset += usize::from(checks_lag);
+        let mut stream = self.host.open_stream(request).await?;
         let mut listing = Listing::default();
         while let Some(item) = stream.next_item(self.load.priority).await? {
             match item {

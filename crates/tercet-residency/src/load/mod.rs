@@ -24,7 +24,7 @@ pub(crate) use self::listing::Listing;
 pub(crate) use self::log::{
     FOLLOW_INTERVAL_MS, READ_REPLICA_INTERVAL_MS, Subscription, SubscriptionGuard,
 };
-pub(crate) use self::publishing::{Sweep, SweepSummary};
+pub(crate) use self::publishing::{ActiveBytes, Sweep, SweepSummary};
 use crate::follower::{Barrier, Follower};
 use crate::selection::HotKeySelection;
 use crate::{MemoryStatus, Priority};
@@ -144,6 +144,8 @@ pub(crate) enum Work {
     /// Finds the slots' sizes and large keys, and their lists of hot keys.
     List {
         has_hot_keys: bool,
+        /// The positions come from another replica than the one that is followed.
+        checks_lag: bool,
     },
     /// Loads all keys of a hash range but the large ones.
     Scan(HashRange),
@@ -190,10 +192,11 @@ pub(crate) enum Report {
     MissingHotKeys(Vec<u32>),
     /// No replica has supplied a hot key.
     FailedHotKey,
+    /// A replica has not received the slot's list.
+    FailedPublication,
     /// The new list of an owned slot.
     Swept(HotKeyList),
-    /// The size of an owned slot's keys that are in use, whether or not they are listed.
-    ActiveBytes(u64),
+    ActiveBytes(ActiveBytes),
     CaughtUp(Box<SlotTable>),
     /// The followed table is of no use, for example because the records that it needs are gone.
     Lost,
@@ -241,7 +244,9 @@ impl Load {
             Work::Sweep(sweep) => run.sweep_tables(sweep).await,
             Work::Publish(lists) => run.publish_lists(lists).await,
             _ if self.destinations.iter().all(|destination| destination.is_cancelled()) => {}
-            Work::List { has_hot_keys } => run.list_slots(*has_hot_keys).await,
+            &Work::List { has_hot_keys, checks_lag } => {
+                run.list_slots(has_hot_keys, checks_lag).await
+            }
             Work::Scan(hash_range) => run.scan_slots(*hash_range).await,
             Work::Key(key) => run.load_key(key).await,
             Work::MemberRange(ranges, range) => run.load_member_range(ranges, *range).await,

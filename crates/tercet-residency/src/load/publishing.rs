@@ -11,11 +11,12 @@ use crate::hot_set::HotSetBuilder;
 
 /// Bounds the time under a slot's lock.
 const KEYS_PER_VISIT: usize = 512;
-/// The keys that were used within this time take precedence over all followed keys.
+/// The keys that were used within this time take precedence over followed keys.
 const ACTIVE_SECONDS: u64 = 60;
 /// A key of this many times the size from which keys are large is one in storage too, and so is
 /// followed whether it is hot or not.
 const LARGE_KEY_FACTOR: u64 = 2;
+const MAX_SMALL_KEY_BYTES: u64 = 8 << 10;
 
 /// Selects the hot keys of all owned slots.
 pub(crate) struct Sweep {
@@ -25,6 +26,15 @@ pub(crate) struct Sweep {
     pub max_percent: u64,
     /// The number of owned slots, as a multiple of the node's own share.
     pub share_count: f64,
+}
+
+/// The keys of an owned slot that are in use, whether or not they are listed.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ActiveBytes {
+    pub total_bytes: u64,
+    /// The part in keys that are neither small nor large. They save the fewest disk reads for their
+    /// size, and one read restores them.
+    pub medium_key_bytes: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -40,7 +50,8 @@ impl<H: Host> Run<'_, H> {
         let max_key_bytes = LARGE_KEY_FACTOR * self.host.get_large_key_bytes();
         let mut budget_bytes = 0;
         for (destination, old_list) in self.load.destinations.iter().zip(&sweep.old_lists) {
-            let (slot, mut cursor, mut active_bytes) = (destination.slot, Some(0), 0);
+            let (slot, mut cursor, mut active_bytes) =
+                (destination.slot, Some(0), ActiveBytes::default());
             let now_ms = self.host.read_access_time_ms(slot);
             while let Some(first_hash) = cursor {
                 let visit_keys = |table: &mut SlotTable| {
@@ -50,7 +61,10 @@ impl<H: Host> Run<'_, H> {
                         let memory_bytes = key_use.memory_bytes as u64;
                         summary.key_count += 1;
                         if key_use.is_reused && key_use.idle_seconds <= ACTIVE_SECONDS {
-                            active_bytes += memory_bytes;
+                            active_bytes.total_bytes += memory_bytes;
+                            if (MAX_SMALL_KEY_BYTES + 1..=max_key_bytes).contains(&memory_bytes) {
+                                active_bytes.medium_key_bytes += memory_bytes;
+                            }
                         }
                         if memory_bytes <= max_key_bytes {
                             budget_bytes += memory_bytes * percent;
@@ -78,7 +92,7 @@ impl<H: Host> Run<'_, H> {
         self.sweep_summary = Some(summary);
     }
 
-    /// It is not retried, because the lists are soon published again.
+    /// It is not retried, because the next sweep has newer lists.
     pub(super) async fn publish_lists(&mut self, lists: &[Arc<HotKeyList>]) {
         let size_classes = lists.iter().map(|list| list.size_classes.clone()).collect();
         let (slot, lists) = (lists[0].slot, lists.iter().map(|list| (**list).clone()).collect());
@@ -88,6 +102,8 @@ impl<H: Host> Run<'_, H> {
         let publish = async { host.open_stream(request).await?.next_item(priority).await };
         if let Err::<_, io::Error>(error) = publish.await {
             tracing::debug!(slot, %error, "cannot publish hot keys");
+            let destinations = self.load.destinations.iter().cloned();
+            self.reports.extend(destinations.map(|next| (next, Report::FailedPublication)));
         }
     }
 }

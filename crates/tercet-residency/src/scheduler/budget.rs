@@ -6,6 +6,7 @@ use tercet_log::{Slot, SlotRange, Time};
 
 use super::entry::{Entry, Goal};
 use super::{LoadScheduler, MemoryStatus};
+use crate::load::ActiveBytes;
 use crate::selection::{Cutoff, SizeHistogram};
 
 /// Why a table is followed, in the order in which tables get memory and disk reads.
@@ -66,23 +67,27 @@ fn contains_slot(ranges: &[SlotRange], slot: Slot) -> bool {
     range.is_some_and(|range| range.contains(slot))
 }
 
-/// Returns the budget of each [`Purpose`]. The small keys of a substitute precede the other keys of a
-/// regular successor, since they save many more disk reads for their size.
+/// Returns the budget of each [`Purpose`]. Small keys save many more disk reads for their size. So those
+/// of any takeover or move precede the other followed keys, and the node's own keys of medium size.
 fn divide_memory(
     memory: MemoryStatus,
-    (owned_bytes, large_key_bytes): (u64, u64),
+    (owned, large_key_bytes): (ActiveBytes, u64),
     histograms: &[SizeHistogram; 4],
 ) -> [u64; 4] {
     let [handoff_bytes, takeover_bytes, substitution_bytes, _] =
         histograms.each_ref().map(|histogram| histogram.sum_bytes(Cutoff::NONE));
-    let [_, takeover_small_bytes, substitution_small_bytes, _] =
+    let [handoff_small_bytes, takeover_small_bytes, substitution_small_bytes, _] =
         histograms.each_ref().map(SizeHistogram::get_small_bytes);
     let get_remaining_bytes =
-        |bytes| memory.get_remaining_bytes(owned_bytes + bytes).saturating_sub(large_key_bytes);
+        |bytes| memory.get_remaining_bytes(bytes).saturating_sub(large_key_bytes);
+    let preceding_bytes = owned.total_bytes - owned.medium_key_bytes;
     // This leaves the margin that the keys need once they are owned.
-    let handoff_budget = get_remaining_bytes(0) / 9 * 8;
-    let remaining_bytes = get_remaining_bytes(handoff_bytes);
-    let shared_budget = remaining_bytes.min(memory.get_successor_budget());
+    let handoff_budget = (get_remaining_bytes(owned.total_bytes) / 9 * 8)
+        .max(handoff_small_bytes.min(get_remaining_bytes(preceding_bytes) / 9 * 8));
+    let remaining_bytes = get_remaining_bytes(owned.total_bytes + handoff_bytes);
+    let small_key_budget = get_remaining_bytes(preceding_bytes + handoff_small_bytes)
+        .min(takeover_small_bytes + substitution_small_bytes);
+    let shared_budget = remaining_bytes.max(small_key_budget).min(memory.get_successor_budget());
     let takeover_budget = shared_budget
         - substitution_small_bytes.min(shared_budget.saturating_sub(takeover_small_bytes));
     let substitution_budget = shared_budget - takeover_bytes.min(takeover_budget);
@@ -102,11 +107,19 @@ impl LoadScheduler {
         (self.hot_keys.roles, self.pass_time) = (roles, Time(0));
     }
 
-    /// The owned keys that precede all followed ones. They are counted by slot, so that a table that
+    /// The owned keys that precede followed ones. They are counted by slot, so that a table that
     /// has just been handed over does not count as both owned and followed.
-    fn sum_owned_bytes(&self) -> u64 {
-        let entries = self.owned_slots.iter().map(|&slot| &self.entries[slot]);
-        entries.map(|entry| entry.active_bytes.max(entry.hot_keys.selection.memory_bytes)).sum()
+    fn sum_owned_bytes(&self) -> ActiveBytes {
+        let mut sum = ActiveBytes::default();
+        for entry in self.owned_slots.iter().map(|&slot| &self.entries[slot]) {
+            let (active, listed) = (entry.active_bytes, &entry.hot_keys.selection);
+            let total_bytes = active.total_bytes.max(listed.memory_bytes);
+            let preceding_bytes = (active.total_bytes - active.medium_key_bytes)
+                .max(listed.histogram.get_small_bytes());
+            sum.total_bytes += total_bytes;
+            sum.medium_key_bytes += total_bytes.saturating_sub(preceding_bytes);
+        }
+        sum
     }
 
     /// The hot keys of the followed tables that are about to be owned.
@@ -124,8 +137,9 @@ impl LoadScheduler {
             }
         }
         let mut selected_bytes = self.sum_assigned_bytes();
-        let owned_bytes = self.sum_owned_bytes() + selected_bytes;
-        let budgets = divide_memory(memory, (owned_bytes, large_key_bytes), &histograms);
+        let mut owned = self.sum_owned_bytes();
+        owned.total_bytes += selected_bytes;
+        let budgets = divide_memory(memory, (owned, large_key_bytes), &histograms);
         for index in Purpose::ALL.map(|purpose| purpose as usize) {
             let cutoff = &mut self.hot_keys.cutoffs[index];
             *cutoff = histograms[index].fit_cutoff(budgets[index], *cutoff);

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tercet_cluster::ReplicaSet;
+use tercet_log::{Lsn, Time};
 
 use super::catch_up::CatchUp;
 use super::hot_keys::HotKeyState;
 use crate::Priority;
 use crate::follower::Follower;
-use crate::load::{Destination, KeyLoad, KeyResult, Listing, Work};
+use crate::load::{ActiveBytes, Destination, KeyLoad, KeyResult, Listing, Work};
 
 /// What a slot's table should hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,10 +83,14 @@ pub(super) struct Entry {
     pub scan_count: u32,
     pub trim_count: u32,
     /// The size of an owned table's keys that the last sweep found in use.
-    pub active_bytes: u64,
+    pub active_bytes: ActiveBytes,
+    /// As far as the node knows, all replicas have the last list of the owned slot's hot keys.
+    pub is_list_published: bool,
     /// The last one. Its large keys are kept only for [`Goal::Successor`].
     pub listing: Option<Box<Listing>>,
     pub is_listing_stale: bool,
+    /// A committed LSN, and when the followed table should have received it.
+    pub expected_lsn: (Lsn, Time),
     /// A moving average of the records between two listings.
     pub write_rate: f32,
     /// The followed table may hold other keys than `keys`.
@@ -107,9 +112,11 @@ impl Entry {
             apply_count: 0,
             scan_count: 0,
             trim_count: 0,
-            active_bytes: 0,
+            active_bytes: ActiveBytes::default(),
+            is_list_published: false,
             listing: None,
             is_listing_stale: false,
+            expected_lsn: (0, Time(0)),
             write_rate: 0.0,
         }
     }

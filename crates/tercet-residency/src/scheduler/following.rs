@@ -7,10 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tercet_cluster::ReplicaSet;
-use tercet_log::{Slot, Time};
+use tercet_log::{Lsn, Slot, Time};
 
 use super::LoadScheduler;
-use super::entry::Goal;
+use super::entry::{Entry, Goal};
 use crate::Priority;
 use crate::load::{
     Destinations, FOLLOW_INTERVAL_MS, Load, READ_REPLICA_INTERVAL_MS, Subscription,
@@ -19,6 +19,7 @@ use crate::load::{
 
 /// A stream that had to leave the nearest replica returns to it after at most this time.
 const MAX_STREAM_AGE: Duration = Duration::from_secs(30);
+const MAX_LAG: Duration = Duration::from_secs(2);
 
 struct LogStream {
     _guard: SubscriptionGuard,
@@ -32,12 +33,39 @@ pub(super) struct LogStreams {
     pub is_continuous: bool,
     has_backlog: Arc<AtomicBool>,
     streams: BTreeMap<(ReplicaSet, Priority), LogStream>,
+    /// Until when the nearest replica of a set is not followed.
+    lag_deadlines: BTreeMap<ReplicaSet, Time>,
 }
 
 impl LogStreams {
     /// Whether a stream has left records unapplied since the last call.
     pub fn take_backlog_flag(&self) -> bool {
         self.has_backlog.swap(false, Relaxed)
+    }
+
+    /// A replica that the owner cannot reach does not know that it lags, and so reports the end of the
+    /// log. A successor leaves it if it has not delivered what another replica listed [`MAX_LAG`] ago.
+    pub fn check_lag(&mut self, now: Time, entry: &mut Entry, listed_lsn: Lsn) {
+        let (expected_lsn, deadline) = entry.expected_lsn;
+        if now < deadline {
+            return;
+        }
+        entry.expected_lsn = (listed_lsn, now + MAX_LAG);
+        let group = (entry.replicas, entry.goal.get_key_priority());
+        let is_lagging = entry.goal == Goal::Successor
+            && (entry.get_follower()).is_some_and(|follower| {
+                follower.is_current() && follower.get_received_lsn() < expected_lsn
+            });
+        if is_lagging && !self.is_nearest_lagging(now, entry.replicas) {
+            tracing::info!(replicas = ?entry.replicas, "the nearest replica lags, so another is followed");
+            self.lag_deadlines.retain(|_, deadline| now < *deadline);
+            self.lag_deadlines.insert(entry.replicas, now + MAX_STREAM_AGE);
+            self.streams.remove(&group);
+        }
+    }
+
+    pub fn is_nearest_lagging(&self, now: Time, replicas: ReplicaSet) -> bool {
+        self.lag_deadlines.get(&replicas).is_some_and(|&deadline| now < deadline)
     }
 }
 
@@ -77,7 +105,8 @@ impl LoadScheduler {
             // that lacks that whole time.
             let is_return =
                 |&slot: &Slot| self.hot_keys.roles.is_return(slot, self.entries[slot].goal);
-            let replica_offset = slots.iter().any(is_return).into();
+            let is_lagging = self.log_streams.is_nearest_lagging(now, group.0);
+            let replica_offset = (is_lagging || slots.iter().any(is_return)).into();
             self.push_load(now, Load { replica_offset, ..load });
         }
     }

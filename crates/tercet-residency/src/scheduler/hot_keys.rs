@@ -26,8 +26,8 @@ const MAX_PREFIXES_PER_LOAD: usize = 1024;
 const MAX_BYTES_PER_LOAD: u64 = 8 << 20;
 const MAX_PREFIXES_PER_REQUEST: usize = 64 << 10;
 const MAX_SLOTS_PER_CHECK: usize = 256;
-/// A node that has lost a neighbour owns one and a half shares.
-const MAX_SHARE_COUNT: f64 = 1.5;
+/// A node that has lost both neighbours can own two shares.
+const MAX_SHARE_COUNT: f64 = 2.0;
 
 /// Small keys are loaded first, since each saves as many misses as a large one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -313,7 +313,11 @@ impl LoadScheduler {
             let selection = HotKeySelection::new(list.clone(), Cutoff::NONE);
             let old_list = std::mem::replace(&mut entry.hot_keys.selection, selection).list;
             (entry.hot_keys.is_checked, entry.hot_keys.is_check_due) = (true, false);
-            if old_list.hash_prefixes == list.hash_prefixes && planner.sweep_count != 0 {
+            let is_published = std::mem::replace(&mut entry.is_list_published, true);
+            if is_published
+                && old_list.hash_prefixes == list.hash_prefixes
+                && planner.sweep_count != 0
+            {
                 continue;
             }
             let requests = requests.entry(entry.replicas).or_default();
@@ -329,10 +333,13 @@ impl LoadScheduler {
             planner.published_count = planner.swept_count;
         }
         for (lists, _) in requests.into_values().flatten() {
+            let get_destination =
+                |list: &Arc<HotKeyList>| self.entries[list.slot].destination.clone();
+            let destinations = Destinations::from_iter(lists.iter().map(get_destination));
             // Each attempt goes to another replica.
             for attempt in 0..REPLICA_COUNT as u32 {
                 let work = Work::Publish(lists.clone());
-                let load = Load::new(work, Vec::new(), Priority::SuccessorHotKeys);
+                let load = Load::new(work, destinations.clone(), Priority::SuccessorHotKeys);
                 self.push_load(now, Load { attempt, ..load });
             }
         }

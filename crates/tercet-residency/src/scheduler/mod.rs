@@ -5,6 +5,7 @@ pub(crate) mod catch_up;
 mod entry;
 mod following;
 mod hot_keys;
+mod publishing;
 mod queue;
 mod scans;
 mod successors;
@@ -20,7 +21,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tercet_cluster::ReplicaSet;
 use tercet_data::{KeyHasher, SlotTable};
-use tercet_log::{HashRange, LogPosition, Slot, SlotRange, Time};
+use tercet_log::{HashRange, LogPosition, NodeId, Slot, SlotRange, Time};
 
 pub(crate) use self::budget::Roles;
 use self::catch_up::CatchUp;
@@ -108,6 +109,8 @@ pub(crate) struct LoadScheduler {
     queue: LoadQueue,
     hot_keys: HotKeyPlanner,
     log_streams: LogStreams,
+    /// Of the storage nodes, as of the last topology.
+    boot_counts: BTreeMap<NodeId, u64>,
     /// Slots that may need a listing, a check or a read of their log now.
     due_slots: BTreeSet<Slot>,
     tick_time: Time,
@@ -139,6 +142,7 @@ impl LoadScheduler {
             loading_slots: BTreeSet::new(),
             due_slots: BTreeSet::new(),
             log_streams: LogStreams::default(),
+            boot_counts: BTreeMap::new(),
             tick_time: Time(0),
             pass_time: Time(0),
             status: LoadStatus::default(),
@@ -349,6 +353,7 @@ impl LoadScheduler {
                         self.active_slots.insert(slot);
                         self.due_slots.extend((entry.goal != Goal::Successor).then_some(slot));
                     }
+                    self.log_streams.check_lag(now, entry, listing.position.lsn);
                     if let Some(old) = &entry.listing {
                         let count = listing.position.lsn.saturating_sub(old.position.lsn) as f32;
                         entry.write_rate += (count - entry.write_rate) * WRITE_RATE_SMOOTHING;
@@ -367,6 +372,7 @@ impl LoadScheduler {
                     self.hot_keys.set_missing_prefixes(slot, entry, prefixes);
                 }
                 Report::FailedHotKey => entry.hot_keys.is_check_due = true,
+                Report::FailedPublication => entry.is_list_published = false,
                 Report::Swept(list) => swept_lists.push(list),
                 Report::ActiveBytes(bytes) => entry.active_bytes = bytes,
                 Report::CaughtUp(table) => self.finish_catch_up(slot, Some(table)),
@@ -549,7 +555,8 @@ impl LoadScheduler {
             let Some(entry) = self.entries.get_mut(slot) else { continue };
             if entry.needs_listing() {
                 entry.is_listing_stale = false;
-                let group = (entry.replicas, entry.goal.get_key_priority());
+                let checks_lag = entry.goal == Goal::Successor && entry.get_follower().is_some();
+                let group = (entry.replicas, entry.goal.get_key_priority(), checks_lag);
                 listings.entry(group).or_default().push(entry.destination.clone());
             }
             match entry.goal {
@@ -563,9 +570,10 @@ impl LoadScheduler {
                 _ => needs_stream = true,
             }
         }
-        for ((_, priority), destinations) in listings {
-            let work = Work::List { has_hot_keys: self.hot_keys.is_enabled };
-            self.push_load(now, Load::new(work, destinations, priority));
+        for ((replicas, priority, checks_lag), destinations) in listings {
+            let work = Work::List { has_hot_keys: self.hot_keys.is_enabled, checks_lag };
+            let replica_offset = self.log_streams.is_nearest_lagging(now, replicas).into();
+            self.push_load(now, Load { replica_offset, ..Load::new(work, destinations, priority) });
         }
         for ((_, is_current), (destinations, positions)) in catch_ups {
             let work = Work::CatchUp { positions, is_current };

@@ -182,7 +182,7 @@ fn create_loaded_scheduler(goals: &[Goal]) -> LoadScheduler {
         scheduler.hot_keys.set_list(entry, create_mixed_list());
         scheduler.hot_keys.set_missing_prefixes(slot, entry, Vec::new());
         entry.listing = Some(Box::default());
-        entry.active_bytes = if goal == Goal::Owned { MIXED_LIST_BYTES } else { 0 };
+        entry.active_bytes.total_bytes = if goal == Goal::Owned { MIXED_LIST_BYTES } else { 0 };
     }
     scheduler
 }
@@ -201,6 +201,18 @@ fn node_that_replaces_another_keeps_most_regular_keys_and_adds_the_small_keys_of
     assert!(counts[0] > 2000 && (1024..1100).contains(&counts[1]), "{counts:?}");
     let omitted_count = 3 * 2048 - counts.iter().sum::<usize>();
     assert_eq!(scheduler.compute_status().excess_hot_key_count, omitted_count as u64);
+}
+
+#[test]
+fn small_followed_keys_precede_own_keys_only_of_medium_size() {
+    use Goal::{HotKeys, Owned, Successor};
+    let total_bytes = TIGHT_MEMORY.limit_bytes;
+    for (medium_key_bytes, expected) in [(total_bytes / 2, 1024), (0, 0)] {
+        let mut scheduler = create_loaded_scheduler(&[Owned, HotKeys, Successor]);
+        scheduler.entries.get_mut(0).unwrap().active_bytes =
+            crate::load::ActiveBytes { total_bytes, medium_key_bytes };
+        assert_eq!(count_selected_keys(&mut scheduler, 1..3), [expected; 2]);
+    }
 }
 
 #[test]
@@ -315,6 +327,34 @@ fn return_waits_for_the_end_of_the_log_at_a_replica_in_another_zone() {
     assert_eq!([false, true].map(is_preloaded), [true; 2]);
 }
 
+#[test]
+fn successor_leaves_a_replica_that_lacks_what_another_has_listed() {
+    for (listed_lsn, expected) in [(0, vec![0]), (5, vec![0, 1])] {
+        let mut scheduler = create_loaded_scheduler(&[Goal::Successor]);
+        scheduler.entries[0].get_follower().unwrap().mark_log_end();
+        let (mut streams, mut offsets) = (Vec::new(), Vec::new());
+        for now in [0, 5, 6, 10, 15].map(|seconds| Time(0) + Duration::from_secs(seconds)) {
+            for load in scheduler.start_loads(now, TIGHT_MEMORY) {
+                if let Work::List { checks_lag, .. } = load.work {
+                    assert!(checks_lag);
+                    let position = LogPosition { lsn: listed_lsn, ..LogPosition::default() };
+                    let report = Report::Listed(Listing { position, ..Listing::default() });
+                    let reports = vec![(load.destinations[0].clone(), report)];
+                    let (next_loads, sweep_summary) = Default::default();
+                    scheduler
+                        .handle_outcome(now, Outcome { load, reports, next_loads, sweep_summary });
+                } else if let Work::Follow(_) = load.work {
+                    offsets.push(load.replica_offset);
+                    // The replaced stream ends.
+                    streams.drain(..).for_each(|old| scheduler.count_load(&old, -1));
+                    streams.push(load);
+                }
+            }
+        }
+        assert_eq!(offsets, expected);
+    }
+}
+
 /// Gives `slot` a followed table with all of its hot keys, and returns a limit of which they take 70%.
 pub(crate) fn add_warm_table(scheduler: &mut LoadScheduler, slot: Slot) -> u64 {
     let (goal, replicas) = (scheduler.get_goal(slot).unwrap(), [1, 2, 3].map(NodeId));
@@ -335,4 +375,8 @@ pub(crate) fn add_warm_table(scheduler: &mut LoadScheduler, slot: Slot) -> u64 {
 pub(crate) fn count_held_keys(scheduler: &LoadScheduler, slot: Slot) -> usize {
     let entry = &scheduler.entries[slot];
     entry.get_follower().map_or(0, |_| entry.hot_keys.count_loaded_keys())
+}
+
+pub(crate) fn get_replicas(scheduler: &LoadScheduler, slot: Slot) -> ReplicaSet {
+    scheduler.entries[slot].replicas
 }

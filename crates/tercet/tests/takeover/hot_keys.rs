@@ -247,6 +247,15 @@ fn paused_successor_keeps_its_hot_keys() {
 }
 
 #[test]
+fn successor_holds_all_keys_in_use_by_default() {
+    let cluster = Cluster::start();
+    let mut client = cluster.connect();
+    send_to_keys(&mut client, HOT_KEYS, "SET", &["value"]);
+    send_to_keys(&mut client, HOT_KEYS, "GET", &[]);
+    wait_for_successor(&cluster, HOT_KEYS.len());
+}
+
+#[test]
 fn successor_without_room_omits_the_largest_keys_and_the_status_says_so() {
     let builder = Cluster::builder().compute_nodes(2).env("TERCET_HOT_SET_PERCENT", "100");
     let mut cluster = builder.env("TERCET_BALANCE_BY", "slots").start();
