@@ -46,6 +46,8 @@ pub struct RoundOptions {
     pub reads_tails: bool,
     /// Whether the round may end without such records, and so before [`Round::end_lsns`].
     pub omits_tails: bool,
+    /// Whether it first waits for their commits as long as for a lagging replica.
+    pub awaits_late_commits: bool,
     /// Whether the records at the positions are read again if no epoch history covers them. That
     /// can take a pass over the whole WAL, so it is for the positions of an earlier process.
     pub verifies_positions: bool,
@@ -62,6 +64,7 @@ impl Default for RoundOptions {
             reads_complete_slots: false,
             reads_tails: false,
             omits_tails: false,
+            awaits_late_commits: false,
             verifies_positions: false,
             cut: None,
         }
@@ -142,8 +145,12 @@ impl Source {
         // A replica learns of a commit later than the client does.
         let committed = self.read_committed_positions().await?;
         let start = slots.map(|slot| (slot, Some(committed[&slot]))).collect();
-        let options =
-            RoundOptions { takes_snapshots: false, omits_tails: true, ..RoundOptions::default() };
+        let options = RoundOptions {
+            takes_snapshots: false,
+            omits_tails: true,
+            awaits_late_commits: true,
+            ..RoundOptions::default()
+        };
         let positions = self.read_slots(&start, &options, || ()).await?.positions;
         Ok(positions.into_iter().filter_map(|(slot, position)| Some((slot, position?))).collect())
     }
@@ -297,7 +304,7 @@ impl Source {
                 continue;
             }
             if options.omits_tails
-                && stall >= Stall::Commit
+                && stall >= if options.awaits_late_commits { Stall::Short } else { Stall::Commit }
                 && !progress.needs_verification
                 && progress.read_lsn >= Some(probes.find_commit_lsn())
             {
