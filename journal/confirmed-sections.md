@@ -23,7 +23,7 @@ A rewrite that loses a key also leaves it out of the filter, and the read would 
 If one is missing, the section counts for every key. The list of sections, each directory entry and each large key have checksums in memory, and a mismatch makes the read unconfirmed.
 
 Slots are compared in batches of 4 MiB, once a quarter of a batch is unconfirmed. Two replicas read it, so comparisons need at most 8 bytes for each byte that was written, before readahead.
-Another 32 MiB in each round lets an idle node finish. A scan of several targets asks a peer only for the unconfirmed ones.
+[Shared comparisons](shared-comparisons.md) have since halved that. Another 32 MiB in each round lets an idle node finish. A scan of several targets asks a peer only for the unconfirmed ones.
 
 ## Results
 

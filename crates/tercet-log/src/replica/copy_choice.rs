@@ -35,6 +35,8 @@ pub(super) struct SlotCatchUp {
     pub is_corrupt: bool,
     /// The contents differ from a peer's, and the other peer has not confirmed them.
     pub is_disputed: bool,
+    /// A peer has started a comparison since [`super::Replica::start_comparison_round`].
+    pub is_compared_by_peer: bool,
     /// Where a learner's log first reached a member's commit LSN.
     pub ready_lsn: Option<Lsn>,
     /// A learner has had the slot's whole state once, so it lacks only newer writes.

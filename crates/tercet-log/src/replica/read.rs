@@ -61,6 +61,32 @@ impl Replica {
         }
     }
 
+    /// The end of the slot's committed log, at which this replica can start a comparison.
+    pub fn find_comparison_position(&mut self, slot: Slot) -> Option<LogPosition> {
+        let lsn = self.admit_read(&ReadTarget { slot, owner_epoch: None, min_lsn: 0 }).ok()?;
+        let epoch = self.slots.get(slot)?.log.history.find_epoch(lsn).unwrap_or_default();
+        Some(LogPosition { epoch, lsn })
+    }
+
+    /// Returns whether a comparison that `peer` has started at `position` can confirm the slot here.
+    pub fn accept_comparison(&mut self, slot: Slot, position: LogPosition, peer: NodeId) -> bool {
+        let is_accepted =
+            self.get_peers(slot).contains(&peer) && self.admit_position(slot, position).is_ok();
+        if let Some(state) = self.slots.get_mut(slot) {
+            state.catch_up.is_compared_by_peer |= is_accepted;
+        }
+        is_accepted
+    }
+
+    /// Forgets the comparisons that peers have started.
+    pub fn start_comparison_round(&mut self) {
+        self.slots.iter_mut().for_each(|state| state.catch_up.is_compared_by_peer = false);
+    }
+
+    pub fn is_compared_by_peer(&self, slot: Slot) -> bool {
+        self.slots.get(slot).is_some_and(|state| state.catch_up.is_compared_by_peer)
+    }
+
     /// The slot's other members.
     pub fn get_peers(&self, slot: Slot) -> &[NodeId] {
         self.slots.get(slot).map_or(&[], |state| &state.peers)

@@ -8,12 +8,12 @@ use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
 use tercet_data::effect::{DigestBuilder, EffectClass, decode_effects};
-use tercet_engine::Pacer;
 use tercet_engine::fs::FileSystem;
+use tercet_engine::{ComparedState, Pacer, ScanRequest, ScanSnapshot, Scanner};
 use tercet_log::message::{
     ReadClass, ReadItem, ReadOperation, ReadRequest, ReadSelection, ReadTarget,
 };
-use tercet_log::{Lsn, Slot};
+use tercet_log::{LogPosition, Lsn, Slot};
 
 use super::StorageNode;
 
@@ -26,6 +26,34 @@ pub struct SlotDigest {
 
 fn select_bucket(key_hash: u64) -> u8 {
     (key_hash >> 56) as u8
+}
+
+/// Calls `visit` with the hash and the digest of each key. Returns `None` unless it has visited all.
+fn visit_key_digests<F: FileSystem>(
+    scanner: &mut Scanner<F>,
+    snapshot: ScanSnapshot<F>,
+    scan: ScanRequest<'_>,
+    mut visit: impl FnMut(u64, u64),
+) -> Option<()> {
+    let (mut builder, mut is_complete) = (DigestBuilder::new(0..=u64::MAX), false);
+    let result = scanner.scan_snapshot(snapshot, scan, &mut |item| {
+        match item {
+            ReadItem::Effects { slot, effects } => {
+                if let Err(error) = builder.add_effects(&effects) {
+                    tracing::error!(slot, %error, "cannot compute a digest");
+                    return ControlFlow::Break(());
+                }
+            }
+            ReadItem::SnapshotEnd { .. } => {
+                builder.finish_key();
+                is_complete = true;
+            }
+            _ => return ControlFlow::Break(()),
+        }
+        builder.drain_digests().for_each(|(key_hash, digest)| visit(key_hash, digest));
+        ControlFlow::Continue(())
+    });
+    result.ok().filter(|()| is_complete)
 }
 
 impl<F: FileSystem> StorageNode<F> {
@@ -49,40 +77,46 @@ impl<F: FileSystem> StorageNode<F> {
 
     /// Returns `None` if the replica cannot serve the slot.
     pub fn compute_digest(&self, slot: Slot, pacer: Pacer) -> Option<SlotDigest> {
-        let mut builder = DigestBuilder::new(0..=u64::MAX);
-        let (mut buckets, mut snapshot_lsn) = (BTreeMap::<u8, u64>::new(), None);
         let target = ReadTarget { slot, owner_epoch: None, min_lsn: 0 };
         let commit_lsn = self.lock_replica().admit_read(&target).ok()?;
-        let selection = ReadSelection::ALL;
-        let scan = self.build_scan(slot, commit_lsn, &selection);
-        let mut visit_item = |item| {
-            match item {
-                ReadItem::Effects { effects, .. } => {
-                    let result = builder.add_effects(&effects);
-                    result
-                        .inspect_err(
-                            |error| tracing::error!(slot, %error, "cannot compute a digest"),
-                        )
-                        .ok()?;
-                }
-                ReadItem::SnapshotEnd { lsn, .. } => {
-                    builder.finish_key();
-                    snapshot_lsn = Some(lsn);
-                }
-                _ => return None,
-            }
-            for (key_hash, digest) in builder.drain_digests() {
-                let sum = buckets.entry(select_bucket(key_hash)).or_default();
-                *sum = sum.wrapping_add(digest);
-            }
-            Some(())
-        };
-        let emit =
-            &mut |item| visit_item(item).map_or(ControlFlow::Break(()), ControlFlow::Continue);
+        let scan = self.build_scan(slot, commit_lsn, const { &ReadSelection::ALL });
         let mut scanner = self.engine.create_scanner(pacer);
         scanner.plan_slots([slot].into_iter());
-        scanner.scan(scan, emit).ok()?;
-        Some(SlotDigest { lsn: snapshot_lsn?, buckets })
+        let (snapshot, mut buckets) = (scanner.open_snapshot(&scan).ok()?, BTreeMap::new());
+        let lsn = snapshot.lsn();
+        visit_key_digests(&mut scanner, snapshot, scan, |key_hash, digest| {
+            let sum: &mut u64 = buckets.entry(select_bucket(key_hash)).or_default();
+            *sum = sum.wrapping_add(digest);
+        })?;
+        Some(SlotDigest { lsn, buckets })
+    }
+
+    /// For each of `positions`, which are committed, returns the sum of the digests of the slot's keys
+    /// there, and the state that a peer with the same sum confirms. A result is `None` if this replica
+    /// lacks that state, or disputes it.
+    pub fn sum_digests(
+        &self,
+        positions: &[(Slot, LogPosition)],
+        pacer: Pacer,
+    ) -> Vec<Option<(u64, ComparedState)>> {
+        let mut scanner = self.engine.create_scanner(pacer.clone());
+        scanner.plan_slots(positions.iter().map(|&(slot, _)| slot));
+        let sum_slot = |&(slot, position): &(Slot, LogPosition)| {
+            pacer.pace_work(0).ok()?;
+            let mut replica = self.lock_replica();
+            replica.admit_position(slot, position).ok().filter(|()| !replica.is_disputed(slot))?;
+            drop(replica);
+            let scan = self.build_scan(slot, position.lsn, const { &ReadSelection::ALL });
+            let scan = ScanRequest { max_lsn: position.lsn, ..scan };
+            let snapshot = scanner.open_snapshot(&scan).ok();
+            let snapshot = snapshot.filter(|snapshot| snapshot.lsn() == position.lsn)?;
+            let (mut sum, state) = (0_u64, snapshot.get_compared_state());
+            visit_key_digests(&mut scanner, snapshot, scan, |_, digest| {
+                sum = sum.wrapping_add(digest);
+            })?;
+            Some((sum, state))
+        };
+        positions.iter().map(sum_slot).collect()
     }
 
     /// Returns whether two digests of `slot` agree, or `None` if this replica's log lacks records
@@ -182,6 +216,27 @@ mod tests {
             assert_eq!(newer.compare_digests(0, digests.clone()), Some(expected));
             assert_eq!(older.compare_digests(0, digests), None);
         }
+    }
+
+    #[test]
+    fn sum_covers_the_requested_position_of_an_undisputed_slot() {
+        let compute_sum = |node: &StorageNode<_>, lsn| {
+            let positions = [(0, LogPosition { epoch: Epoch(1), lsn })];
+            node.sum_digests(&positions, Pacer::default()).remove(0).map(|(sum, _)| sum)
+        };
+        let [older, newer, swapped] = [
+            &[("a", "1"), ("b", "2")][..],
+            &[("a", "1"), ("b", "2"), ("b", "3")],
+            &[("a", "2"), ("b", "1")],
+        ]
+        .map(create_node);
+        let expected = Some(compute_sum(&older, 3).unwrap());
+        assert_eq!(compute_sum(&newer, 3), expected);
+        assert_ne!(Some(compute_sum(&newer, 4).unwrap()), expected);
+        assert_ne!(Some(compute_sum(&swapped, 3).unwrap()), expected);
+        assert_eq!(compute_sum(&older, 4), None);
+        older.lock_replica().set_disputed(0, true);
+        assert_eq!(compute_sum(&older, 3), None);
     }
 
     #[test]

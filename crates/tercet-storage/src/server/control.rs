@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use tercet_log::{NodeId, Slot};
+use tercet_log::{LogPosition, NodeId, Slot};
 use tercet_net::{Connection, Service};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -27,6 +27,9 @@ pub(super) enum ControlRequest {
     ComputeCompleteDigest(Slot, NodeId),
     /// The sender has found a difference, which the recipient must check too. It has no answer.
     VerifySlot(Slot),
+    /// Both nodes then send a `Vec<Option<u64>>` with each slot's sum of digests. It needs cluster
+    /// version 7. A node other than `recipient` closes the connection.
+    ExchangeSums { sender: NodeId, recipient: NodeId, positions: Vec<(Slot, LogPosition)> },
 }
 
 impl Server {
@@ -52,7 +55,10 @@ pub(super) async fn serve_connection(
 ) -> anyhow::Result<()> {
     loop {
         match connection.receive().await? {
-            ControlRequest::ComputeCompleteDigest(_, node) if node != server.node.id() => {
+            ControlRequest::ComputeCompleteDigest(_, node)
+            | ControlRequest::ExchangeSums { recipient: node, .. }
+                if node != server.node.id() =>
+            {
                 anyhow::bail!("the digest was requested of storage node {node}");
             }
             ControlRequest::ComputeDigest(_) => {
@@ -64,6 +70,9 @@ pub(super) async fn serve_connection(
                 connection.send(&task.await?).await?;
             }
             ControlRequest::VerifySlot(slot) => _ = server.suspect_slots.lock().insert(slot),
+            ControlRequest::ExchangeSums { sender, positions, .. } => {
+                scrub::answer_exchange(server, sender, positions, &mut connection).await?;
+            }
             ControlRequest::CheckLag => {
                 server.append.wait_for_batch().await;
                 connection.send(&(server.node.get_status().replica.lagging_slot_count > 0)).await?;

@@ -26,6 +26,7 @@ pub(super) struct Metrics {
     pub io_errors: Counter,
     pub scrub_passes: Counter,
     pub compared_digests: Counter,
+    pub peer_confirmed_slots: Counter,
     pub fetch_reads: Counter,
     pub refused_fetches: Counter,
     fetches: Counter,
@@ -97,6 +98,10 @@ pub(super) async fn spawn_endpoints(
         ),
         scrub_passes: register_counter("scrub_passes", "Completed passes of the scrubber"),
         compared_digests: register_counter("compared_digests", "Slots compared with a peer"),
+        peer_confirmed_slots: register_counter(
+            "peer_confirmed_slots",
+            "Slots confirmed by a comparison that a peer has started",
+        ),
         fetches: register_counter("fetches", "Fetch requests"),
         fetch_reads: register_counter("fetch_reads", "Asynchronous disk reads of fetches"),
         refused_fetches: register_counter(

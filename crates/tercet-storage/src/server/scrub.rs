@@ -1,20 +1,19 @@
 //! The scrubber: verifies every block, then compares each slot with the replica in the next zone.
-//! It also has a peer confirm the slots that the node has recovered, received or rewritten.
+
+mod confirmation;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tercet_engine::Pacer;
-use tercet_log::message::ReadClass;
 use tercet_log::{NodeId, REPLICA_COUNT, Slot};
 use tercet_net::Connection;
 use tokio::time::{sleep, timeout};
 
+pub(super) use self::confirmation::{answer_exchange, confirm_slots};
 use super::Server;
 use super::control::ControlRequest;
-use super::peer_reader::PeerStreams;
 use crate::node::SlotDigest;
 use crate::scheduler::Flow;
 
@@ -24,14 +23,6 @@ const DIGEST_TIMEOUT: Duration = Duration::from_secs(600);
 const COMMIT_DELAY: Duration = Duration::from_millis(120);
 /// How often the slots that are disputed, or that a peer has named, are compared.
 pub(super) const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// Slots of this size in all are confirmed by one request. The peer does not wait long for the
-/// later ones to be read here, and has not flushed past their positions.
-const CONFIRMATION_BATCH_BYTES: u64 = 4 << 20;
-/// Each round also compares slots of this size in all that are not due, so that a small or idle
-/// node has no unconfirmed keys.
-const OPTIONAL_CONFIRMATION_BYTES: u64 = 32 << 20;
-/// One thread has one read in flight, and waits for its peer between two batches.
-const CONFIRMATION_THREAD_COUNT: usize = 6;
 
 pub(super) fn create_pacer(server: &Server, flow: Flow) -> Pacer {
     let disk = server.disk.clone();
@@ -39,24 +30,6 @@ pub(super) fn create_pacer(server: &Server, flow: Flow) -> Pacer {
         disk.pace_transfer(flow, byte_count);
         disk.pace_read_while(flow, byte_count, || true);
     })
-}
-
-pub(super) fn confirm_slots(server: &Server) {
-    let engine = server.node.engine();
-    let batches = engine.plan_comparisons(CONFIRMATION_BATCH_BYTES, OPTIONAL_CONFIRMATION_BYTES);
-    let thread_count = CONFIRMATION_THREAD_COUNT.min(batches.len());
-    let batches = Mutex::new(batches.into_iter());
-    let take_batch = || batches.lock().next();
-    let confirm_batches = || {
-        let _context = server.read_runtime.enter();
-        let pacer = create_pacer(server, Flow::Confirmation);
-        while let Some(batch) = take_batch() {
-            let mut peers = PeerStreams::new(server, ReadClass::Maintenance, pacer.clone());
-            peers.skip_early_hedges();
-            server.node.confirm_slots(&batch, pacer.clone(), &mut peers);
-        }
-    };
-    std::thread::scope(|scope| (0..thread_count).for_each(|_| _ = scope.spawn(confirm_batches)));
 }
 
 pub(super) fn compute_digest(server: &Server, slot: Slot) -> Option<SlotDigest> {

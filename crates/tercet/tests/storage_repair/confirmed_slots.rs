@@ -68,6 +68,12 @@ fn miss_needs_a_second_replica_only_until_a_restarted_one_is_confirmed() {
     assert!((0.5..1.5).contains(&ratio), "{ratio} requests per miss after a restart");
 }
 
+#[test]
+fn comparison_also_confirms_the_replicas_that_did_not_start_it() {
+    let (cluster, _) = start_confirmed_cluster(configure_cluster().compute_nodes(1));
+    assert!(sum_metric(&cluster, "peer_confirmed_slots_total") > 0);
+}
+
 /// A flush that goes wrong in the same way twice leaves such a file.
 #[test]
 fn wrong_output_of_a_flush_is_not_served() {

@@ -1,0 +1,38 @@
+# One comparison confirms all replicas of a slot
+
+**Problem.** [The bug fixes](bug-fix-costs.md) added 9 to 10 µs per operation in the storage nodes, and 0.2 ms to read p99. By the second, neither had changed until 30 s after the nodes' start.
+Then each [compared its flushed sections](confirmed-sections.md) with a peer, and the benchmark's 8 s held that burst. It covered all preloaded data.
+
+| Seconds of one run | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| Cores of all servers | 10.1 | 9.8 | 10.0 | 10.5 | 10.0 | 12.6 | 16.0 | 15.5 |
+| Read p99, ms | 0.88 | 0.70 | 0.78 | 0.78 | 0.79 | 1.36 | 1.72 | 1.42 |
+
+A profile gave 44% of that work to reading and merging, and 27% to digests. Most of the rest was messages and thread switches, since the peer sent at least two responses for each slot.
+A comparison confirmed only the replica that had asked, so three replicas scanned each slot six times.
+
+## Design
+
+The first replica that gets to a batch sends the slots' positions to both peers. All three compute the sum of each slot's digests at once, and exchange the sums.
+Each replica whose sum equals a member's is confirmed. That takes three scans, which is the limit, since every replica must read its own sections.
+
+- A replica skips the slots for which a peer has started an exchange in this round, so the three share the batches without roles.
+- Unequal sums go to the scrubber. A slot that no peer has confirmed is compared key by key as before, with hedges and relays. So is every slot at cluster version 6.
+- A slot that is unconfirmed as a whole goes to one peer, because the others have seldom restarted too.
+- A thread starts a batch every 0.47 s, and a round has one thread for each 64 batches. A round of over 1.5 GiB, or with such a slot, runs at the scheduler's rate.
+
+The checks are the same: two independent computations at one LSN, with a chance of 2⁻⁶⁴ that a difference is missed.
+**The cost** of the pacing is that a flush's keys need a second replica for up to 30 s longer, or 10 s if all three replicas take batches.
+
+## Results
+
+The healthy case of [bug-fix-costs.md](bug-fix-costs.md#method), with release builds on a machine that ran nothing else, in three alternating runs. Latency is in ms, and CPU time in µs per operation.
+
+| | Read p99 | Write p99 | CPU, all servers | CPU, storage nodes |
+|---|---|---|---|---|
+| Before (6dea199e) | 1.06, 1.18, 0.89 | 3.58, 3.82, 3.25 | 81.6, 78.9, 72.3 | 30.7, 32.0, 30.5 |
+| Shared comparisons, with a batch every 0.15 s | 0.89, 0.92, 0.83 | 3.07, 3.38, 3.01 | 70.0, 71.9, 68.2 | 26.0, 26.5, 24.9 |
+
+The seconds with comparisons still had a read p99 of 0.9 to 1.2 ms against 0.6 to 0.8, so the interval became 0.47 s.
+
+**Wrong guess.** We first suspected the check for lagging slots, which each follower makes under the replica's lock. All work for followers was 0.3% of the profile.
