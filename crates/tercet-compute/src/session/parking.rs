@@ -85,10 +85,18 @@ impl SessionState {
             let (reason, interval) =
                 pipeline.decide_wait(&host, &mut wait, slot, obstacle, read_time())?;
             wait_for_wakeup(interval).await;
-            if reason == WaitReason::Congestion {
+            // The oldest request executes first, so it is the one that must still be in time. A command
+            // on several slots may have executed in part, and a transaction has cost a round trip.
+            let is_queue_long = self.operation_scope == Some(SlotScope::One(slot))
+                && matches!(commands, [[_]])
+                && ticket.as_ref().is_some_and(|ticket| ticket.is_slot_overloaded(read_time()));
+            if reason == WaitReason::Congestion || is_queue_long {
                 self.report_congested_wait();
             }
             self.finish_wait(reason)?;
+            if is_queue_long {
+                self.check_congested_wait(slot)?;
+            }
         }
     }
 

@@ -203,6 +203,8 @@ impl Slots {
         let result = self.try_admit(slot, access, arrival, waker);
         if matches!(result, Err(AdmissionError::Locked)) {
             ticket.get_or_insert_with(|| queue.add_waiter(waker, read_time()));
+        } else if let (Ok(_), Some(ticket)) = (&result, ticket) {
+            ticket.record_admission(read_time());
         }
         result
     }

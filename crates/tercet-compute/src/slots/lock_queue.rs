@@ -16,12 +16,19 @@ const WINDOW_LENGTH: u64 = 8;
 /// New commands may take a free lock until the oldest ticket has this age. If they always queued, a
 /// queue of short commands would never drain.
 const BYPASS_DURATION: Duration = Duration::from_millis(50);
+/// A longer time between two admissions shows one slow holder of the lock, and no overload.
+const MAX_ADMISSION_GAP: Duration = Duration::from_millis(50);
+/// A queue that has advanced for this long is not merely draining after such a holder.
+const MIN_OVERLOAD_DURATION: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 struct Waiters {
     next_number: u64,
     /// With the end of each ticket's [`BYPASS_DURATION`].
     wakers: BTreeMap<u64, (Waker, Time)>,
+    /// The first and the last of the latest admissions that followed each other without a gap.
+    first_admission_time: Time,
+    last_admission_time: Time,
 }
 
 impl Waiters {
@@ -68,6 +75,22 @@ pub(crate) struct LockTicket<'a> {
 impl LockTicket<'_> {
     pub(super) fn is_eligible(&self) -> bool {
         self.number < self.queue.waiters.lock().get_window_end()
+    }
+
+    /// Call when its holder has got the lock.
+    pub(super) fn record_admission(&self, now: Time) {
+        let mut waiters = self.queue.waiters.lock();
+        if now > waiters.last_admission_time + MAX_ADMISSION_GAP {
+            waiters.first_admission_time = now;
+        }
+        waiters.last_admission_time = now;
+    }
+
+    /// Whether its holder waits for many short commands, so that refusing some lets the others end in time.
+    pub(crate) fn is_slot_overloaded(&self, now: Time) -> bool {
+        let waiters = self.queue.waiters.lock();
+        now <= waiters.last_admission_time + MAX_ADMISSION_GAP
+            && waiters.last_admission_time >= waiters.first_admission_time + MIN_OVERLOAD_DURATION
     }
 }
 
@@ -121,6 +144,18 @@ mod tests {
                 tickets[removal_count * step % 100] = None;
             }
         }
+    }
+
+    #[test]
+    fn slot_is_overloaded_only_while_admissions_follow_each_other() {
+        let (queue, make_time) = (LockQueue::default(), |ms| Time(0) + Duration::from_millis(ms));
+        let ticket = queue.add_waiter(Waker::noop(), make_time(0));
+        let actual = [1000, 1050, 1099, 1100, 1150, 1201].map(|ms| {
+            ticket.record_admission(make_time(ms));
+            assert!(!ticket.is_slot_overloaded(make_time(ms + 51)));
+            ticket.is_slot_overloaded(make_time(ms + 50))
+        });
+        assert_eq!(actual, [false, false, false, true, true, false]);
     }
 
     #[test]

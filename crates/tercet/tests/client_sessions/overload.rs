@@ -199,6 +199,46 @@ fn requests_behind_a_slow_script_are_not_refused_although_others_give_up() {
     assert_eq!(client.read_info_counter("shed_pipelines"), 0);
 }
 
+/// The loop reads each request at once, so the whole queue is that of the slot's lock.
+#[test]
+fn overloaded_slot_refuses_old_requests_and_serves_the_others_in_time() {
+    let cluster = configure_single_node().threads(2).start();
+    let address = &cluster.node(cluster.find_nodes(Role::Compute)[0]).address;
+    let script = format!("{SLOW_SCRIPT} redis.call('SADD', KEYS[1], ARGV[1]) return 1");
+    let (counts, deadline) = (Counts::default(), Instant::now() + DEFAULT_TIMEOUT);
+    let is_done = || counts.executed.load(Relaxed) >= 300 && counts.refused.load(Relaxed) >= 3000;
+    let run_client = |client_index| {
+        let (mut refused_ids, mut connection) = (Vec::new(), None);
+        for number in (0..).take_while(|_| !is_done() && Instant::now() < deadline) {
+            let connect = || Client::connect(address).set_library("jedis", "5.2.0").0;
+            let mut open_connection = connection.take().unwrap_or_else(connect);
+            open_connection.set_timeout(CLIENT_TIMEOUT);
+            let (id, mut request) = (format!("{client_index}:{number}"), Vec::new());
+            encode_request(&mut request, &["EVAL", &script, "1", "set", &id]);
+            open_connection.send_raw(&request).unwrap();
+            let Ok(reply) = open_connection.receive() else { continue };
+            connection = Some(open_connection);
+            if reply.as_error() == Some("TRYAGAIN The node is overloaded") {
+                refused_ids.push(id);
+                counts.refused.fetch_add(1, Relaxed);
+            } else if reply.as_error().is_none() && counts.refused.load(Relaxed) > 0 {
+                counts.executed.fetch_add(1, Relaxed);
+            }
+        }
+        refused_ids
+    };
+    let refused_ids = std::thread::scope(|scope| {
+        let spawn_client = |index| scope.spawn(move || run_client(index));
+        let threads = Vec::from_iter((0..CLIENT_COUNT).map(spawn_client));
+        BTreeSet::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()))
+    });
+    assert!(is_done(), "{:?} executed, {:?} refused", counts.executed, counts.refused);
+    let members = cluster.connect().call_until_success(["SMEMBERS", "set"]);
+    for member in members.as_array().unwrap() {
+        assert!(!refused_ids.contains(member.as_str().unwrap()), "{member:?} was refused");
+    }
+}
+
 #[test]
 fn overloaded_node_keeps_nine_tenths_of_its_goodput() {
     let (cluster, mut client) = start_node();
