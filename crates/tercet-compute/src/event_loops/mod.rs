@@ -30,7 +30,6 @@ const MIN_COUNT_FOR_DEDICATED_LOOP: usize = 4;
 const SPARE_TIME_FACTOR: u64 = 4;
 const MAX_SPARE_NS: u64 = 50_000_000;
 
-static SINGLE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("X_SINGLE").is_some());
 thread_local! {
     static HAS_BACKLOG: Cell<bool> = const { Cell::new(false) };
     /// `HAS_BACKLOG` has been true since the last probe.
@@ -149,7 +148,7 @@ impl EventLoops {
             let mut balancer = self.balancer.lock();
             let count = balancer.record_load(loop_index, report, now);
             // Without a spare core, polling would delay other threads or exhaust a CPU quota.
-            busy_polling::set_polling_allowed(count_event_loops(count) < self.core_count && (count == 1 || !*SINGLE));
+            busy_polling::set_polling_allowed(count_event_loops(count) < self.core_count);
             // A store would take the cache line from every loop.
             if count != self.get_active_count() {
                 self.active_count.store(count, Relaxed);

@@ -26,22 +26,16 @@ use super::{read_clocks, read_time};
 pub(super) struct RoundTrigger {
     timer: Arc<SendTimer>,
     earliest_round_ns: AtomicU64,
-    is_deferred: std::sync::atomic::AtomicBool,
 }
-static DEADLINE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("X_DEADLINE").is_some());
-use tercet_log::lease_holder::CONFIRMATION_INTERVAL;
 
 impl RoundTrigger {
     pub fn new(timer: Arc<SendTimer>) -> Self {
-        Self { timer, earliest_round_ns: AtomicU64::new(0), is_deferred: false.into() }
+        Self { timer, earliest_round_ns: AtomicU64::new(0) }
     }
 
     /// Makes [`Leases::send_confirmation_round`] run at `time`, or as soon as the pace allows.
     #[inline]
     pub fn request_round(&self, time: Time) {
-        if *DEADLINE && time.0 < self.earliest_round_ns.load(Relaxed) && !self.is_deferred.swap(true, Relaxed) {
-            self.earliest_round_ns.fetch_max((time + CONFIRMATION_INTERVAL).0, Relaxed);
-        }
         let time = time.max(Time(self.earliest_round_ns.load(Relaxed)));
         self.timer.request_send(MessageKind::Confirmation, time);
     }
@@ -94,7 +88,6 @@ impl Leases {
             let now = read_clocks();
             let round = state.holder.poll_confirmation_round(now.monotonic);
             if !round.targets.is_empty() {
-                let min_interval = if self.round_trigger.is_deferred.swap(false, Relaxed) { min_interval.max(CONFIRMATION_INTERVAL) } else { min_interval };
                 let time = state.holder.get_earliest_round_time().max(now.monotonic + min_interval);
                 self.round_trigger.earliest_round_ns.store(time.0, Relaxed);
             }
