@@ -4,14 +4,14 @@ use std::ops::BitXor;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tercet_data::get_hash_prefix;
 use tercet_log::Lsn;
 use tercet_log::durable::{LogState, LogWrite};
-use tercet_log::message::KeyDigest;
 
 use crate::confirmation::Confirmation;
 use crate::format::read_u64;
 use crate::fs::FileSystem;
-use crate::hot::HotCopy;
+use crate::hot::{HotCopy, HotKey};
 use crate::memtable::Memtable;
 use crate::run::Section;
 use crate::selection::Selection;
@@ -124,13 +124,11 @@ impl<F: FileSystem> SlotData<F> {
         &self.sections
     }
 
-    /// See [`HotCopy::select_sections`]. The digest is that of the key in the first section.
-    pub fn select_hot_sections(
-        &self,
-        selection: Selection<'_>,
-    ) -> Option<(KeyDigest, Vec<Section<F>>)> {
-        let Selection::Range(range) = selection else { return None };
-        self.hot_copy.as_ref()?.select_sections(&self.sections, range)
+    /// Returns `None` unless `selection` is exactly the hash of a key that the hot copy can supply.
+    pub fn select_hot_key(&self, selection: Selection<'_>) -> Option<HotKey<F>> {
+        let prefix = get_hash_prefix(selection.key_range().first);
+        let key = self.hot_copy.as_ref()?.select_key(&self.sections, prefix)?;
+        (selection == Selection::Range(key.get_hash_range())).then_some(key)
     }
 
     #[cfg(test)]

@@ -12,7 +12,7 @@ mod update;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-pub(crate) use copy::HotCopy;
+pub(crate) use copy::{HotCopy, HotKey};
 use parking_lot::Mutex;
 pub use planner::{HotCopyBatch, HotCopyPlan};
 #[cfg(test)]
@@ -29,10 +29,6 @@ use crate::statistics::SharedU64;
 /// A run's ID identifies its read buffers. An earlier release allocates IDs
 /// without knowing those of the copies, so they have their own range.
 const FIRST_FILE_ID: u64 = 1 << 39;
-
-pub(crate) fn is_hot_file_id(id: u64) -> bool {
-    id >= FIRST_FILE_ID
-}
 
 pub type HotKeyLists = BTreeMap<Slot, Arc<HotKeyList>>;
 

@@ -5,17 +5,19 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use tercet_data::effect::{DigestBuilder, Effect, decode_effects};
-use tercet_log::message::HotKeyList;
+use tercet_log::EpochHistory;
+use tercet_log::message::{HotKeyList, ReadItem};
 
-use super::copy::{HotEntry, get_prefix_range};
+use super::copy::{HotEntry, find_min_base_lsn, get_prefix_range};
 use super::stored::{PartId, StoredCopy};
-use super::{HotCopy, HotCopyBatch};
+use super::{HotCopy, HotCopyBatch, HotKey};
 use crate::engine::Engine;
 use crate::error::{EngineError, Result};
-use crate::format::FileKind;
+use crate::format::{FileKind, compute_checksum};
 use crate::fs::FileSystem;
-use crate::merge::{MergeOutput, merge_cursors};
-use crate::run::{CursorPool, RunWriter, Section, SectionHeader};
+use crate::memtable::Memtable;
+use crate::read::{ScanRequest, ScanSnapshot, Scanner, SlotSnapshot, select_newest_sections};
+use crate::run::{RunWriter, Section, SectionHeader};
 use crate::selection::Selection;
 
 /// Sizes in blocks. Small keys have files of their own, since they change most and are loaded first.
@@ -40,10 +42,19 @@ struct SlotInput<F: FileSystem> {
     copy: Option<HotCopy<F>>,
 }
 
+impl<F: FileSystem> SlotInput<F> {
+    /// That of the new parts.
+    fn get_header(&self) -> SectionHeader {
+        let SectionHeader { slot, generation, last_lsn, .. } =
+            *self.sections[self.sections.len() - 1];
+        SectionHeader { slot, generation, last_lsn, ..SectionHeader::default() }
+    }
+}
+
 /// A listed prefix, and where the new copy takes it from.
 enum Source<F: FileSystem> {
     Entry(HotEntry),
-    Sections(u32, Vec<Section<F>>),
+    Read(u32, Option<HotKey<F>>),
 }
 
 impl<F: FileSystem> Engine<F> {
@@ -62,8 +73,7 @@ impl<F: FileSystem> Engine<F> {
         let create_writer =
             || RunWriter::create_file(shared, FileKind::HotCopy, shared.hot_files.next_id.add(1));
         let mut outputs = Outputs { large: create_writer()?, small: create_writer()?, pace };
-        let (mut pool, mut updates) = (CursorPool::default(), Vec::new());
-        pool.pacer = self.step_pacer.clone();
+        let (mut scanner, mut updates) = (self.create_scanner(self.step_pacer.clone()), Vec::new());
         for list in &batch.lists {
             let data = shared.slots.lock_sections(list.slot);
             let (sections, copy) = (data.sections().to_vec(), data.hot_copy.clone());
@@ -74,22 +84,17 @@ impl<F: FileSystem> Engine<F> {
             let copy = copy.map(|copy| copy.advance_entries(&sections));
             let input = SlotInput { list: list.clone(), sections, copy };
             let sources = self.select_sources(&input, batch, can_grow);
-            match self.write_slot(&input, &sources, &mut pool, &mut outputs) {
+            match self.write_slot(&input, sources, &mut scanner, &mut outputs) {
                 // The old copy keeps the files of the parts that stay.
                 Ok(update) => updates.push((update, input.copy)),
-                Err(
-                    error @ (EngineError::Corrupt { .. }
-                    | EngineError::InvalidEffects { .. }
-                    | EngineError::Io { operation: "read", .. }),
-                ) if input.copy.is_some() => {
-                    tracing::warn!(%error, slot = list.slot, "discarding a hot copy");
-                    self.discard_hot_copy(list.slot);
+                // The scanner has marked the slot, or discarded its copy.
+                Err(error)
+                    if error.is_unreadable()
+                        || matches!(error, EngineError::InvalidEffects { .. }) =>
+                {
+                    tracing::warn!(%error, slot = list.slot, "cannot copy hot keys");
                 }
-                Err(error) => {
-                    if !shared.record_slot_error(list.slot, input.sections[0].generation, &error) {
-                        return Err(error);
-                    }
-                }
+                Err(error) => return Err(error),
             }
         }
         let mut runs = BTreeMap::new();
@@ -123,22 +128,17 @@ impl<F: FileSystem> Engine<F> {
                 || short_count > MAX_SHORT_PART_COUNT && live_bytes[index] < min_part_bytes
         };
         let select_source = |&prefix: &u32| {
-            let range = get_prefix_range(prefix);
-            let entry = copy.as_ref().and_then(|copy| Some((copy, copy.find_entry(prefix)?)));
-            let selected = match entry {
-                None if !can_grow => return None,
-                None => None,
-                Some((copy, entry))
-                    if entry.lsn == sections[sections.len() - 1].last_lsn
-                        && entry.part_index.is_none_or(|index| !must_move(copy, index.into())) =>
-                {
-                    return Some(Source::Entry(*entry));
-                }
-                Some((copy, _)) => copy.select_sections(sections, range),
+            let Some((copy, entry)) =
+                copy.as_ref().and_then(|copy| Some((copy, copy.find_entry(prefix)?)))
+            else {
+                return can_grow.then_some(Source::Read(prefix, None));
             };
-            let select_all =
-                || sections.iter().filter(|next| next.may_contain_range(range)).cloned().collect();
-            Some(Source::Sections(prefix, selected.map_or_else(select_all, |found| found.1)))
+            let is_kept = entry.lsn == sections[sections.len() - 1].last_lsn
+                && entry.part_index.is_none_or(|index| !must_move(copy, index.into()));
+            Some(match is_kept {
+                true => Source::Entry(*entry),
+                false => Source::Read(prefix, copy.select_key(sections, prefix)),
+            })
         };
         list.hash_prefixes.iter().filter_map(select_source).collect()
     }
@@ -147,36 +147,39 @@ impl<F: FileSystem> Engine<F> {
     fn write_slot(
         &self,
         input: &SlotInput<F>,
-        sources: &[Source<F>],
-        pool: &mut CursorPool,
+        sources: Vec<Source<F>>,
+        scanner: &mut Scanner<F>,
         outputs: &mut Outputs<'_, F>,
     ) -> Result<(StoredCopy, usize)> {
-        let SectionHeader { slot, generation, last_lsn, .. } =
-            *input.sections[input.sections.len() - 1];
-        let header = SectionHeader { slot, generation, last_lsn, ..SectionHeader::default() };
-        let block_bytes = self.shared.config.block_bytes;
-        let reads = sources.iter().filter_map(|source| match source {
-            Source::Sections(prefix, sections) => Some((get_prefix_range(*prefix), &sections[..])),
+        let (header, block_bytes) = (input.get_header(), self.shared.config.block_bytes);
+        let reads = Vec::from_iter(sources.iter().filter_map(|source| match source {
             Source::Entry(_) => None,
-        });
-        pool.plan_key_reads(reads, &self.shared.config);
+            Source::Read(_, Some(key)) => Some((key.get_hash_range(), key.sections.clone())),
+            &Source::Read(prefix, None) => {
+                let range = get_prefix_range(prefix);
+                Some((range, select_newest_sections(&input.sections, range)))
+            }
+        }));
+        let reads = reads.iter().map(|(range, sections)| (*range, &sections[..]));
+        scanner.pool.plan_key_reads(reads, &self.shared.config);
         outputs.large.start_section(true);
         outputs.small.start_section(true);
         let mut stored = StoredCopy::new(self.shared.wal.salt, &input.list);
         for source in sources {
-            let (prefix, sections) = match source {
+            let (prefix, hot_key) = match source {
                 Source::Entry(entry) => {
                     let part = (input.copy.as_ref().zip(entry.part_index))
                         .map(|(copy, index)| copy.parts[usize::from(index)].get_id());
-                    stored.add_entry(*entry, part);
+                    stored.add_entry(entry, part);
                     continue;
                 }
-                Source::Sections(prefix, sections) => (*prefix, sections),
+                Source::Read(prefix, hot_key) => (prefix, hot_key),
             };
-            let effects = read_prefix(prefix, sections, pool, MAX_KEY_BLOCK_COUNT * block_bytes)?;
+            let effects =
+                read_key(input, (prefix, hot_key), scanner, MAX_KEY_BLOCK_COUNT * block_bytes)?;
             let is_small = effects.len() <= MAX_SMALL_KEY_BLOCK_COUNT * block_bytes;
             let writer = if is_small { &mut outputs.small } else { &mut outputs.large };
-            let (entry, part) = write_key(prefix, &effects, header, writer)?;
+            let (entry, part) = write_key(input, prefix, &effects, writer)?;
             writer.write_pending(outputs.pace)?;
             stored.add_entry(entry, part);
         }
@@ -192,21 +195,21 @@ impl<F: FileSystem> Engine<F> {
     }
 }
 
-/// Adds `effects` to the current section of `writer`, if they are those of one key.
+/// Adds `effects` to the current section of `writer`, unless there are none.
 fn write_key<F: FileSystem>(
+    input: &SlotInput<F>,
     prefix: u32,
     effects: &[u8],
-    header: SectionHeader,
     writer: &mut RunWriter<F>,
 ) -> Result<(HotEntry, Option<PartId>)> {
-    let convert_error = |error| EngineError::invalid_effects(header.slot, error);
+    let SectionHeader { slot, last_lsn: lsn, .. } = input.get_header();
+    let convert_error = |error| EngineError::invalid_effects(slot, error);
     let mut builder = DigestBuilder::new(0..=u64::MAX);
     builder.add_effects(effects).map_err(convert_error)?;
     builder.finish_key();
-    let (key_hash, lsn) = (get_prefix_range(prefix).first, header.last_lsn);
-    let entry = HotEntry { key_hash, lsn, part_index: None, byte_count: 0, digest: 0 };
     let [(key_hash, digest)] = Vec::from_iter(builder.drain_digests())[..] else {
-        return Ok((entry, None));
+        let key_hash = get_prefix_range(prefix).first;
+        return Ok((HotEntry { key_hash, lsn, ..HotEntry::default() }, None));
     };
     for effect in decode_effects(effects) {
         let effect = effect.map_err(convert_error)?;
@@ -214,55 +217,50 @@ fn write_key<F: FileSystem>(
         // A peer confirms each read of a copy, so no second computation is needed.
         writer.expect_effect(effect);
     }
-    let entry = HotEntry { key_hash, digest, byte_count: effects.len() as u32, ..entry };
+    let first_effect = Effect::decode(effects).map_err(convert_error)?;
+    let entry = HotEntry {
+        key_hash,
+        name_checksum: compute_checksum(first_effect.key),
+        lsn,
+        min_base_lsn: find_min_base_lsn(first_effect, &input.sections),
+        part_index: None,
+        byte_count: effects.len() as u32,
+        digest,
+    };
     Ok((entry, Some((writer.id(), writer.section_count()))))
 }
 
-/// Returns the reduced effects of the keys with `prefix`, or none if they exceed `max_bytes`.
-fn read_prefix<F: FileSystem>(
-    prefix: u32,
-    sections: &[Section<F>],
-    pool: &mut CursorPool,
+/// Returns the reduced effects of one key with `prefix` in the sections, or none if they exceed `max_bytes`.
+fn read_key<F: FileSystem>(
+    input: &SlotInput<F>,
+    (prefix, hot_key): (u32, Option<HotKey<F>>),
+    scanner: &mut Scanner<F>,
     max_bytes: usize,
 ) -> Result<Vec<u8>> {
-    let Some(slot) = sections.first().map(|section| section.slot) else { return Ok(Vec::new()) };
-    let selection = Selection::Range(get_prefix_range(prefix));
-    let open_cursor = |section: &Section<F>| pool.open(section.clone(), selection);
-    let mut cursors = sections.iter().map(open_cursor).collect::<Result<Vec<_>>>()?;
-    let mut output = BoundedOutput { effects: Vec::new(), max_bytes, is_too_large: false };
-    let flow = merge_cursors(slot, &mut cursors, selection, true, &mut output)?;
-    cursors.into_iter().for_each(|cursor| pool.release(cursor));
-    Ok(if flow.is_break() { Vec::new() } else { output.effects })
-}
-
-struct BoundedOutput {
-    effects: Vec<u8>,
-    max_bytes: usize,
-    is_too_large: bool,
-}
-
-impl MergeOutput for BoundedOutput {
-    fn start_key(&mut self, _key: &[u8], estimated_bytes: u64) -> bool {
-        self.is_too_large |= estimated_bytes > self.max_bytes as u64;
-        !self.is_too_large
-    }
-
-    fn get_max_padded_length(&self) -> u64 {
-        self.max_bytes as u64
-    }
-
-    fn skip_key(&mut self, _key: &[u8], _estimated_bytes: u64) {
-        self.is_too_large = true;
-    }
-
-    fn add_effect(&mut self, effect: Effect<'_>) {
-        self.effects.extend_from_slice(effect.encoded);
-    }
-
-    fn drain(&mut self) -> Result<ControlFlow<()>> {
-        Ok(match self.is_too_large || self.effects.len() > self.max_bytes {
-            true => ControlFlow::Break(()),
-            false => ControlFlow::Continue(()),
-        })
-    }
+    let SectionHeader { slot, generation, last_lsn: lsn, .. } = input.get_header();
+    let snapshot = SlotSnapshot {
+        slot,
+        generation,
+        lsn,
+        is_confirmed: false,
+        history: EpochHistory::default(),
+        memtable: Memtable::new(lsn).create_snapshot(),
+        sections: if hot_key.is_some() { Vec::new() } else { input.sections.clone() },
+    };
+    let request = ScanRequest {
+        slot,
+        commit_lsn: lsn,
+        min_lsn: lsn,
+        max_lsn: lsn,
+        selection: Selection::Range(get_prefix_range(prefix)),
+        max_key_bytes: Some(max_bytes as u64),
+    };
+    let mut key_effects = Vec::new();
+    scanner.scan_one_key(ScanSnapshot(snapshot, hot_key), request, &mut |item| {
+        if let ReadItem::Effects { effects, .. } = item {
+            key_effects.extend_from_slice(&effects);
+        }
+        ControlFlow::Continue(())
+    })?;
+    Ok(key_effects)
 }

@@ -113,7 +113,8 @@ impl<F: FileSystem> Scanner<F> {
     /// Like [`Fetch::is_confirmed`], for a scan of `selection`.
     pub fn is_confirmed(&self, snapshot: &ScanSnapshot<F>, selection: Selection<'_>) -> bool {
         let confirmed_lsn = find_confirmed_lsn(&snapshot.0.sections, selection.key_range());
-        self.engine.is_snapshot_confirmed(&snapshot.0, confirmed_lsn)
+        !snapshot.is_from_hot_copy()
+            && self.engine.is_snapshot_confirmed(&snapshot.0, confirmed_lsn)
     }
 
     /// Predicts whether a snapshot for `request` will be confirmed.
@@ -121,7 +122,7 @@ impl<F: FileSystem> Scanner<F> {
         let (data, lsn) =
             (self.engine.shared.slots.lock_sections(request.slot), request.commit_lsn);
         data.confirmation.covers_lsn(lsn)
-            && !(self.uses_hot_copies && data.select_hot_sections(request.selection).is_some())
+            && !(self.uses_hot_copies && data.select_hot_key(request.selection).is_some())
             && find_confirmed_lsn(data.sections(), request.selection.key_range()) <= lsn
     }
 }

@@ -14,6 +14,7 @@ mod wal_index;
 
 pub use fetch::Fetch;
 pub use follow::LogFollower;
+pub(crate) use hot_keys::select_newest_sections;
 pub(crate) use scan::SlotSnapshot;
 pub use scan::{ScanRequest, ScanSnapshot, Scanner};
 pub use wal_index::WalIndex;

@@ -3,14 +3,14 @@
 use std::ops::ControlFlow;
 
 use tercet_data::effect::{Effect, EffectClass, EffectEncoder};
-use tercet_log::message::{KeyDigest, ReadItem};
+use tercet_log::message::ReadItem;
 use tercet_log::{EpochHistory, HashRange, Lsn, Slot};
 
 use super::output::ItemOutput;
 use crate::engine::Engine;
 use crate::error::{EngineError, Result};
 use crate::fs::FileSystem;
-use crate::hot::is_hot_file_id;
+use crate::hot::HotKey;
 use crate::memtable::MemtableSnapshot;
 use crate::merge::{EffectSink, merge_cursors};
 use crate::pacer::Pacer;
@@ -37,7 +37,7 @@ pub struct ScanRequest<'a> {
 /// in ascending order. It pins no file between calls.
 pub struct Scanner<F: FileSystem> {
     pub(super) engine: Engine<F>,
-    pub(super) pool: CursorPool,
+    pub(crate) pool: CursorPool,
     pub(super) uses_hot_copies: bool,
 }
 
@@ -55,9 +55,8 @@ pub(crate) struct SlotSnapshot<S> {
 
 pub(crate) type WholeSnapshot<F> = SlotSnapshot<Vec<Section<F>>>;
 
-/// Pins the state that [`Scanner::scan_snapshot`] reads. The digest is set if the first section is a part
-/// of a hot copy.
-pub struct ScanSnapshot<F: FileSystem>(pub(crate) WholeSnapshot<F>, pub(super) Option<KeyDigest>);
+/// Pins the state that [`Scanner::scan_snapshot`] reads. A hot key replaces the sections.
+pub struct ScanSnapshot<F: FileSystem>(pub(crate) WholeSnapshot<F>, pub(crate) Option<HotKey<F>>);
 
 impl<F: FileSystem> ScanSnapshot<F> {
     pub fn lsn(&self) -> Lsn {
@@ -122,34 +121,49 @@ impl<F: FileSystem> Scanner<F> {
     }
 
     pub fn open_snapshot(&self, request: &ScanRequest<'_>) -> Result<ScanSnapshot<F>> {
-        let mut digest = None;
+        let mut hot_key = None;
         let select_sections = |data: &SlotData<F>| {
-            let selected =
-                self.uses_hot_copies.then(|| data.select_hot_sections(request.selection));
-            let sections;
-            (digest, sections) = selected.flatten().unzip();
-            sections.unwrap_or_else(|| data.sections().to_vec())
+            hot_key =
+                self.uses_hot_copies.then(|| data.select_hot_key(request.selection)).flatten();
+            if hot_key.is_some() { Vec::new() } else { data.sections().to_vec() }
         };
         let snapshot = self.engine.create_snapshot(request, select_sections)?;
-        Ok(ScanSnapshot(snapshot, digest))
+        Ok(ScanSnapshot(snapshot, hot_key))
     }
 
     /// Like [`Self::scan`], for the `snapshot` of `request`.
     pub fn scan_snapshot(
         &mut self,
-        ScanSnapshot(snapshot, digest): ScanSnapshot<F>,
+        ScanSnapshot(mut snapshot, hot_key): ScanSnapshot<F>,
         request: ScanRequest<'_>,
         emit: &mut dyn FnMut(ReadItem) -> ControlFlow<()>,
     ) -> Result<()> {
-        if digest.is_some() {
-            self.engine.shared.counters.hot_copy_read_count.add(1);
-        }
         let mut output = ItemOutput::new(&request, emit);
-        if !self.report_large_key(&snapshot, request.selection, &mut output)? {
+        if let Some(hot_key) = hot_key {
+            self.read_hot_key(&mut snapshot, hot_key, &mut output)?;
+        } else if !self.report_large_key(&snapshot, request.selection, &mut output)? {
             self.read_snapshot(&snapshot, request.selection, &mut output)?;
         }
         output.finish(snapshot.lsn, snapshot.history);
         Ok(())
+    }
+
+    /// Like [`Self::scan_snapshot`] for a range, but may omit all of its keys but one. A read of one key
+    /// stops at its last replacement, where that of a range needs every section.
+    pub fn scan_one_key(
+        &mut self,
+        snapshot: ScanSnapshot<F>,
+        request: ScanRequest<'_>,
+        emit: &mut dyn FnMut(ReadItem) -> ControlFlow<()>,
+    ) -> Result<()> {
+        let newest_key = match snapshot.is_from_hot_copy() {
+            true => None,
+            false => self.find_newest_key(&snapshot, request.selection.key_range())?,
+        };
+        let selection = newest_key.as_ref().map_or(request.selection, |(key_hash, key)| {
+            Selection::Key { key_hash: *key_hash, key, member_range: HashRange::ALL }
+        });
+        self.scan_snapshot(snapshot, ScanRequest { selection, ..request }, emit)
     }
 
     /// Returns the hash and the name of a key of `key_range` in the newest source that has one. The
@@ -177,20 +191,9 @@ impl<F: FileSystem> Scanner<F> {
             }
             Ok(key)
         };
-        find_key().inspect_err(|error| self.record_error(snapshot, error))
-    }
-
-    /// A damaged hot copy says nothing about its slot. If another section is damaged, the next read finds it.
-    fn record_error(&self, snapshot: &WholeSnapshot<F>, error: &EngineError) {
-        let is_hot_copy = |section: &Section<F>| is_hot_file_id(section.run.id);
-        if !error.is_fatal()
-            && !matches!(error, EngineError::Cancelled)
-            && snapshot.sections.first().is_some_and(is_hot_copy)
-        {
-            self.engine.discard_hot_copy(snapshot.slot);
-        } else {
+        find_key().inspect_err(|error| {
             self.engine.shared.record_slot_error(snapshot.slot, snapshot.generation, error);
-        }
+        })
     }
 
     pub(super) fn read_snapshot(
@@ -199,11 +202,12 @@ impl<F: FileSystem> Scanner<F> {
         selection: Selection<'_>,
         output: &mut ItemOutput<'_>,
     ) -> Result<()> {
-        let result = self.merge_snapshot(snapshot, selection, output);
-        result.map(drop).inspect_err(|error| self.record_error(snapshot, error))
+        self.merge_snapshot(snapshot, selection, output).map(drop).inspect_err(|error| {
+            self.engine.shared.record_slot_error(snapshot.slot, snapshot.generation, error);
+        })
     }
 
-    fn merge_snapshot(
+    pub(super) fn merge_snapshot(
         &mut self,
         snapshot: &WholeSnapshot<F>,
         selection: Selection<'_>,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use tercet_data::effect::DigestBuilder;
-use tercet_data::{FINGERPRINT_BITS, get_hash_prefix};
+use tercet_data::{End, FINGERPRINT_BITS, Transaction, get_hash_prefix};
 use tercet_engine::fs::{AlignedBuffer, File, FileSystem, PAGE_SIZE};
 use tercet_engine::{EngineConfig, HotKeyLists, Pacer, Result, ScanRequest, Selection};
 use tercet_log::message::{HotKeyList, KeyDigest, ReadItem};
@@ -35,15 +35,19 @@ pub fn check_prefix(
     node: &Node,
     (slot, prefix, commit_lsn): (Slot, u32, Lsn),
     expected: &Keyspace,
+    may_collide: bool,
 ) -> Result<bool> {
     let mut scanner = node.engine.create_scanner(Pacer::default());
-    scanner.plan_ranges([(slot, get_range(prefix))].into_iter(), true);
-    let request =
-        ScanRequest { commit_lsn, ..create_request(slot, Selection::Range(get_range(prefix))) };
+    let mut range = get_range(prefix);
+    scanner.plan_ranges([(slot, &mut range)].into_iter(), true);
+    let request = ScanRequest { commit_lsn, ..create_request(slot, Selection::Range(range)) };
     let snapshot = scanner.open_snapshot(&request)?;
     let output = collect_scan(&mut scanner, request)?;
-    assert!(build_keyspace(&output.effects) == *expected, "wrong result of {request:?}");
-    if let Some([stored, _]) = snapshot.find_stored_digests(request.selection) {
+    let actual = build_keyspace(&output.effects);
+    // A copy has one of the keys whose prefixes collide.
+    let is_subset = actual.iter().all(|(key, value)| expected.get(key) == Some(value));
+    assert!(actual == *expected || may_collide && is_subset, "wrong result of {request:?}");
+    if let Some([stored, _]) = snapshot.find_stored_digests() {
         let mut builder = DigestBuilder::new(0..=u64::MAX);
         builder.add_effects(&output.effects).unwrap();
         builder.finish_key();
@@ -95,8 +99,8 @@ fn read_keys(node: &Node, list: &HotKeyList) -> Result<[u64; 2]> {
             totals[1].fetch_add(byte_count as u64, Ordering::Relaxed);
         }
     }));
-    let ranges = list.hash_prefixes.iter().map(|&prefix| get_range(prefix));
-    scanner.plan_ranges(ranges.clone().map(|range| (0, range)), true);
+    let mut ranges = Vec::from_iter(list.hash_prefixes.iter().map(|&prefix| get_range(prefix)));
+    scanner.plan_ranges(ranges.iter_mut().map(|range| (0, range)), true);
     let mut effects = Vec::new();
     for range in ranges {
         let output = collect_scan(&mut scanner, create_request(0, Selection::Range(range)))?;
@@ -211,4 +215,101 @@ fn copy_of_another_directory_is_removed() {
     names.iter().for_each(|name| fs.rename(&format!("kept-{name}"), name).unwrap());
     read_keys(&open_node(), &list_keys(0..200)).unwrap();
     assert!(list_hot_files(&disk).is_empty());
+}
+
+#[test]
+fn copy_of_a_removed_slot_is_not_recovered() {
+    let disk = SimulatedDisk::new(0);
+    let (mut node, list) = (create_node(&disk), list_keys(0..200));
+    update_copies(&node, &list);
+    node.writer.remove_slots(&[0]).unwrap();
+    write_keys(&mut node, 0..KEY_COUNT, 1);
+    assert!(!list_hot_files(&disk).is_empty());
+    read_keys(&Node::open(disk.mount(), create_config()).unwrap(), &list).unwrap();
+}
+
+/// A crash can undo a flush after an update has read its sections.
+#[test]
+fn copy_that_is_later_than_the_sections_is_not_recovered() {
+    let [flushed_disk, disk] = [0, 1].map(SimulatedDisk::new);
+    let (mut nodes, list) = ([&flushed_disk, &disk].map(create_node), list_keys(0..200));
+    let mut effects = Vec::new();
+    let mut table = build_table(&encode_set("0", b"value"));
+    table.begin(0, &mut effects).delete(b"0").unwrap();
+    table.begin(0, &mut effects).write_list(b"0").unwrap().push(End::Back, b"first");
+    for node in &mut nodes {
+        node.commit(0, [effects.clone()]).unwrap();
+        node.flush();
+    }
+    effects.clear();
+    table.begin(0, &mut effects).write_list(b"0").unwrap().push(End::Back, b"second");
+    nodes.iter_mut().for_each(|node| node.commit(0, [effects.clone()]).unwrap());
+    nodes[0].flush();
+    update_copies(&nodes[0], &list);
+    for name in list_hot_files(&flushed_disk) {
+        let file = flushed_disk.mount().open(&name).unwrap();
+        let length = file.get_length().unwrap() as usize;
+        let bytes = &mut AlignedBuffer::new(length)[..length];
+        file.read_direct(0, bytes).unwrap();
+        disk.mount().create(&name).unwrap().write_direct(0, bytes).unwrap();
+    }
+    // This write makes the last commit durable.
+    nodes[1].commit(1, []).unwrap();
+    read_keys(&Node::open(disk.mount(), create_config()).unwrap(), &list).unwrap();
+}
+
+#[test]
+fn deadline_changes_that_a_merge_has_joined_cost_no_read_for_each_key() {
+    let (mut node, list) = (create_node(&SimulatedDisk::new(0)), list_keys(0..200));
+    // This causes a checkpoint, which the merge leaves out.
+    write_keys(&mut node, 0..KEY_COUNT, 1);
+    let mut table = build_table(&node.scan(create_request(0, Selection::ALL)).unwrap().effects);
+    for round in 1..=8 {
+        let mut effects = Vec::new();
+        for index in 0..200 {
+            let (key, mut transaction) = (index.to_string(), table.begin(0, &mut effects));
+            transaction.set_deadline(key.as_bytes(), Some(round)).unwrap();
+        }
+        node.commit(0, [effects]).unwrap();
+        node.flush();
+        if round == 4 {
+            update_copies(&node, &list);
+        }
+    }
+    assert_eq!(node.engine.get_statistics().merge_count, 1);
+    assert!(read_keys(&node, &list).unwrap()[0] <= 20);
+}
+
+#[test]
+fn push_and_pop_that_a_merge_has_cancelled_outdate_the_copy() {
+    for (changes_deadline, updates_again) in [(false, false), (false, true), (true, false)] {
+        let (mut node, list) = (create_node(&SimulatedDisk::new(0)), list_keys(0..200));
+        let mut table = build_table(&[]);
+        let mut write = |node: &mut Node, change: &dyn Fn(&mut Transaction<'_>)| {
+            let mut effects = Vec::new();
+            change(&mut table.begin(0, &mut effects));
+            node.commit(0, [effects]).unwrap();
+            node.flush();
+        };
+        write(&mut node, &|transaction| {
+            transaction.write_list(b"0").unwrap().push(End::Back, b"a")
+        });
+        // This causes a checkpoint, which the merge leaves out.
+        write_keys(&mut node, 1..KEY_COUNT, 1);
+        write(&mut node, &|transaction| {
+            transaction.write_list(b"0").unwrap().push(End::Back, b"b")
+        });
+        update_copies(&node, &list);
+        write(&mut node, &|transaction| transaction.write_list(b"0").unwrap().pop(End::Back, 1));
+        if changes_deadline {
+            write(&mut node, &|transaction| _ = transaction.set_deadline(b"0", Some(1)).unwrap());
+        }
+        while node.engine.get_statistics().merge_count == 0 {
+            write_keys(&mut node, 1000..1001, 2);
+        }
+        if updates_again {
+            update_copies(&node, &list);
+        }
+        read_keys(&node, &list).unwrap();
+    }
 }

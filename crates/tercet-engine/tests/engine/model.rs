@@ -16,7 +16,7 @@ pub struct ModelSlot {
     /// The record with LSN `n` is at index `n - 1`.
     pub records: Vec<Record>,
     /// Applied to key hashes, to force collisions.
-    hash_mask: u64,
+    pub hash_mask: u64,
 }
 
 pub fn generate_key(random: &mut ChaCha8Rng) -> Vec<u8> {

@@ -227,7 +227,12 @@ impl Simulation {
         for &prefix in &list.hash_prefixes {
             let mut expected = keyspace.clone();
             expected.retain(|key, _| get_hash_prefix(model.hash_key(key)) == prefix);
-            let is_hot = check_prefix(&self.node, (model.slot, prefix, lsn), &expected)?;
+            let is_hot = check_prefix(
+                &self.node,
+                (model.slot, prefix, lsn),
+                &expected,
+                model.hash_mask != u64::MAX,
+            )?;
             self.hot_read_count += u64::from(is_hot);
         }
         Ok(())

@@ -84,7 +84,7 @@ pub enum ReadOperation {
     /// `SizedHotKeys` may replace it.
     ListHotKeys { slots: Vec<Slot>, includes_sizes: bool },
     /// Like `Scan`, with a hash range for each target. A slot may occur several times. If a range has
-    /// several keys, all but the most recently written one may be omitted.
+    /// several keys, all but a recently written one may be omitted.
     ScanRanges { targets: Vec<(ReadTarget, HashRange)>, max_key_bytes: Option<u64> },
     /// Like `ReadDigests`, for the keys of a `ScanRanges`.
     ReadRangeDigests { positions: Vec<(Slot, LogPosition, HashRange)>, max_key_bytes: Option<u64> },

@@ -80,11 +80,12 @@ impl<F: FileSystem> StorageNode<F> {
         let ReadRequest { request_id, storage_node, ref operation, .. } = *request;
         let mut writer = ResponseWriter::new(request_id, send);
         let mut scanner = self.engine.create_scanner(pacer.clone());
-        let read_slots = |targets: Vec<(ReadTarget, ReadSelection)>| {
+        let read_slots = |mut targets: Vec<(ReadTarget, ReadSelection)>| {
             scanner.plan_slots(targets.iter().map(|(target, _)| target.slot));
             if matches!(operation, ReadOperation::ScanRanges { .. }) {
-                let ranges =
-                    targets.iter().map(|(target, selection)| (target.slot, selection.range));
+                let ranges = targets
+                    .iter_mut()
+                    .map(|(target, selection)| (target.slot, &mut selection.range));
                 scanner.plan_ranges(ranges, true);
             }
             if let Some(peers) = peers.filter(|_| storage_node == self.id)
@@ -143,7 +144,10 @@ impl<F: FileSystem> StorageNode<F> {
                 self.read_digests(storage_node, parts, &mut scanner, &mut writer);
             }
             ReadOperation::ReadRangeDigests { ref positions, max_key_bytes } => {
-                scanner.plan_ranges(positions.iter().map(|&(slot, _, range)| (slot, range)), false);
+                // The sender compares exactly its ranges, so they must not be narrowed.
+                let mut ranges =
+                    Vec::from_iter(positions.iter().map(|&(slot, _, range)| (slot, range)));
+                scanner.plan_ranges(ranges.iter_mut().map(|(slot, range)| (*slot, range)), false);
                 let parts = positions.iter().map(|&(slot, position, range)| {
                     ((slot, position), select_range(range, max_key_bytes))
                 });
@@ -325,20 +329,11 @@ pub(super) fn send_snapshot<F: FileSystem>(
 ) -> tercet_engine::Result<()> {
     writer.is_confirmed =
         operation.is_bounded_fetch() && scanner.is_confirmed(&snapshot, scan.selection);
-    // A read of one key stops at its last replacement, where that of a range needs every section.
-    let newest_key = match (operation, scan.selection) {
-        (ReadOperation::ScanRanges { .. }, Selection::Range(range)) => {
-            scanner.find_newest_key(&snapshot, range)?
-        }
-        _ => None,
-    };
-    let selection = newest_key.as_ref().map_or(scan.selection, |(key_hash, key)| Selection::Key {
-        key_hash: *key_hash,
-        key,
-        member_range: HashRange::ALL,
-    });
-    let scan = ScanRequest { selection, ..scan };
-    scanner.scan_snapshot(snapshot, scan, &mut |item| writer.add_item(item))
+    let emit = &mut |item| writer.add_item(item);
+    match operation {
+        ReadOperation::ScanRanges { .. } => scanner.scan_one_key(snapshot, scan, emit),
+        _ => scanner.scan_snapshot(snapshot, scan, emit),
+    }
 }
 
 fn select_range(range: HashRange, max_key_bytes: Option<u64>) -> ReadSelection {

@@ -538,7 +538,7 @@ impl<F: FileSystem> StorageNode<F> {
             return Err(ReadError::TooOld);
         }
         _ = writer.add_item(ReadItem::Digests(Vec::new()));
-        if let Some(items) = snapshot.find_stored_digests(scan.selection) {
+        if let Some(items) = snapshot.find_stored_digests() {
             _ = items.into_iter().try_for_each(|item| writer.add_item(item));
             return Ok(());
         }
