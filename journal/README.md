@@ -45,6 +45,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [Trusting a disk without a restart](trusting-disks.md)
 - [Catching up after a stalled disk](latency-disk-faults.md)
 - [A peer confirms what a flush or compaction has written](confirmed-sections.md)
+- [One comparison confirms all replicas of a slot](shared-comparisons.md)
 
 ## Controllers and placement
 
@@ -71,6 +72,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [One lifecycle for owned and followed tables](cold-slot-lifecycle.md)
 - [Successors that hold the hot set](hot-successors.md)
 - [Hot keys are stored contiguously](hot-copies.md)
+- [Use and memory limit the hot set](hot-set-size.md)
 - [What following costs, and stable lists of hot keys](successor-cost.md)
 - [Late requests after a warm takeover, and how long moves and claims wait](warm-moves.md)
 - [Staying warm through a return, and recovering from a second failure](warm-returns.md)

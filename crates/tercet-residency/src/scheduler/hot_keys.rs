@@ -95,6 +95,8 @@ pub(super) struct HotKeyPlanner {
     /// Includes the slots that have missing prefixes.
     missing_slots: BTreeSet<(Priority, (Option<Purpose>, KeySize), Slot)>,
     load_counts: BTreeMap<Priority, usize>,
+    /// Of the last load for an owned slot.
+    owned_key_size: KeySize,
     /// Where the last load began in `missing_slots`, as a fraction of them.
     load_phase: f64,
     /// Of the last load that did not prefer the nearest replica.
@@ -116,6 +118,7 @@ impl HotKeyPlanner {
             cutoffs: Default::default(),
             missing_slots: BTreeSet::new(),
             load_counts: BTreeMap::new(),
+            owned_key_size: KeySize::Small,
             load_phase: 0.0,
             replica_offset: 0,
             warm_ups: WarmUps::default(),
@@ -187,7 +190,9 @@ impl LoadScheduler {
             let Some(entry) = self.entries.get_mut(slot) else { continue };
             let has_table = entry.goal == Goal::Owned
                 || entry.goal.follows_listings() && entry.get_follower().is_some();
-            if has_table && std::mem::take(&mut entry.hot_keys.is_check_due) {
+            // A check would find the keys of running loads missing, and have them read again.
+            let can_check = has_table && entry.hot_keys.loading_count == 0;
+            if can_check && std::mem::take(&mut entry.hot_keys.is_check_due) {
                 checks.push((entry.destination.clone(), entry.hot_keys.selection.clone()));
             }
         }
@@ -232,11 +237,20 @@ impl LoadScheduler {
     /// divides them among the replica sets.
     fn take_missing_prefixes(&mut self, priority: Priority) -> Option<(Destinations, Vec<u32>)> {
         let (mut destinations, mut prefixes, mut replicas) = (Vec::new(), Vec::new(), None);
-        let HotKeyPlanner { missing_slots: slots, load_phase, .. } = &mut self.hot_keys;
+        let HotKeyPlanner { missing_slots: slots, load_phase, load_counts, owned_key_size, .. } =
+            &mut self.hot_keys;
         let &first_key = slots
             .range((priority, (None, KeySize::Small), 0)..)
             .next()
             .filter(|key| key.0 == priority)?;
+        // Clients wait for the small keys of owned slots, so the large ones do not share the disks with them.
+        if priority == Priority::OwnedHotKeys {
+            let is_loading = load_counts.get(&priority).is_some_and(|&count| count > 0);
+            if is_loading && first_key.1.1 > *owned_key_size {
+                return None;
+            }
+            *owned_key_size = first_key.1.1;
+        }
         let last_key = (priority, first_key.1, Slot::MAX);
         *load_phase = (*load_phase + std::f64::consts::GOLDEN_RATIO).fract();
         let start_index = *load_phase * slots.range(first_key..=last_key).count() as f64;

@@ -121,6 +121,25 @@ fn successor_reads_hot_keys_from_several_replica_sets_at_once() {
 }
 
 #[test]
+fn claimant_loads_each_hot_key_once_and_the_small_ones_first() {
+    let mut scheduler = create_loaded_scheduler(&[Goal::Owned]);
+    let size_classes = [100_000, 100].map(get_size_class).repeat(50);
+    let list = HotKeyList { hash_prefixes: (0..100).collect(), size_classes, ..Default::default() };
+    let entry = scheduler.entries.get_mut(0).unwrap();
+    scheduler.hot_keys.set_list(entry, Arc::new(list));
+    scheduler.hot_keys.set_missing_prefixes(0, entry, (0..100).collect());
+    for first_prefix in [1, 0] {
+        scheduler.start_hot_key_loads(Time(0));
+        scheduler.check_hot_keys(Time(0), &BTreeSet::from([0]));
+        let [load] = <[Load; 1]>::try_from(scheduler.queue.start_loads(Time(0), 0)).ok().unwrap();
+        let expected = Vec::from_iter((first_prefix..100).step_by(2));
+        assert!(matches!(&load.work, Work::HotKeys(prefixes) if *prefixes == expected));
+        let (reports, next_loads, sweep_summary) = Default::default();
+        scheduler.handle_outcome(Time(0), Outcome { load, reports, next_loads, sweep_summary });
+    }
+}
+
+#[test]
 fn preload_of_all_keys_is_reduced_to_the_hot_keys_if_it_does_not_fit() {
     for (missing_bytes, excess_bytes, expected) in
         [(400, 0, Goal::AllKeys), (500, 0, Goal::HotKeys), (400, 1, Goal::HotKeys)]
