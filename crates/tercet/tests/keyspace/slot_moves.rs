@@ -1,6 +1,6 @@
 //! A client scans the nodes that had slots when it started.
 
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use tercet_testkit::{
@@ -355,6 +355,10 @@ fn claimant_lists_no_expired_key_before_its_first_grant() {
         listener.set_nonblocking(true).unwrap();
         stalled_streams.extend(listener.incoming().map_while(Result::ok));
     }
+    // A child that another test is spawning has copies of the listeners until its `exec`.
+    wait_until("the ports are free", DEFAULT_TIMEOUT, || {
+        addresses.iter().all(|address| TcpStream::connect(address).is_err())
+    });
     storage.iter().for_each(|&index| cluster.restart(index));
     let actual = wait_for_value("SCAN lists a key", DEFAULT_TIMEOUT, || {
         let reply = connection.call(["SCAN", "0", "MATCH", "{a}*"]);
