@@ -17,8 +17,9 @@ use parking_lot::Mutex;
 pub use planner::{HotCopyBatch, HotCopyPlan};
 #[cfg(test)]
 pub(crate) use stored::StoredCopy;
-use tercet_log::Slot;
+use tercet_data::get_hash_prefix;
 use tercet_log::message::HotKeyList;
+use tercet_log::{HashRange, Slot};
 
 use crate::engine::{Engine, Shared};
 use crate::error::Result;
@@ -88,6 +89,14 @@ impl<F: FileSystem> Engine<F> {
     fn measure_hot_copy_budget(&self) -> Result<u64> {
         let surplus_bytes = self.measure_free_space()?.surplus_bytes;
         Ok(surplus_bytes.saturating_sub(self.shared.config.reserved_bytes) / 2)
+    }
+
+    /// Whether the slot has a copy, and that cannot supply a key of the hash prefix `range`.
+    pub fn is_uncopied(&self, slot: Slot, range: HashRange) -> bool {
+        let (data, prefix) = (self.shared.slots.lock_sections(slot), get_hash_prefix(range.first));
+        data.hot_copy
+            .as_ref()
+            .is_some_and(|copy| copy.select_key(data.sections(), prefix).is_none())
     }
 
     pub fn discard_hot_copy(&self, slot: Slot) {

@@ -26,11 +26,14 @@ pub struct HotCopyPlan {
     pub listed_count: u64,
     /// Those that the copies lack.
     pub missing_count: u64,
+    /// Those for which the disk has room.
+    pub addable_count: u64,
 }
 
 /// Slots whose updates share their files.
 pub struct HotCopyBatch {
-    pub(super) lists: Vec<Arc<HotKeyList>>,
+    /// With whether the slot's copy may gain keys.
+    pub(super) lists: Vec<(Arc<HotKeyList>, bool)>,
     /// The files that are mostly dead, whose keys are rewritten.
     pub(super) sparse_ids: Arc<BTreeSet<u64>>,
 }
@@ -58,6 +61,7 @@ impl<F: FileSystem> Engine<F> {
         slots.extend(lists.keys());
         let sparse_ids = Arc::new(self.find_sparse_files(&slots));
         let (mut plan, mut batch_bytes) = (HotCopyPlan::default(), u64::MAX);
+        let mut free_bytes = budget_bytes.saturating_sub(shared.counters.hot_copy_bytes.get());
         for slot in slots {
             let data = shared.slots.lock_sections(slot);
             let list = lists.get(&slot).filter(|list| {
@@ -65,7 +69,10 @@ impl<F: FileSystem> Engine<F> {
                 let factor = if data.hot_copy.is_some() { HYSTERESIS_FACTOR } else { 1.0 };
                 let is_useful =
                     shared.config.copies_all_hot_keys || list.is_worth_copying(sizes.sum(), factor);
-                is_useful && !data.sections().is_empty() && !data.is_corrupt && budget_bytes > 0
+                is_useful
+                    && !data.sections().is_empty()
+                    && !(data.is_corrupt || data.has_invalid_effects)
+                    && budget_bytes > 0
             });
             let Some(list) = list else {
                 drop(data);
@@ -78,13 +85,20 @@ impl<F: FileSystem> Engine<F> {
             let missing_count = count_missing_keys(list, copy.as_deref(), &sections);
             plan.listed_count += listed_count;
             plan.missing_count += missing_count;
-            let is_current = copy.is_some_and(|copy| {
+            let missing_bytes =
+                (list.memory_bytes / listed_count.max(1)).saturating_mul(missing_count);
+            let can_grow = missing_bytes <= free_bytes;
+            if can_grow {
+                free_bytes -= missing_bytes;
+                plan.addable_count += missing_count;
+            }
+            let is_current = copy.is_none_or(|copy| {
                 let mut stored = copy.parts.iter().chain([&copy.stored_index]);
                 copy.list.hash_prefixes == list.hash_prefixes
                     && copy.stored_index.last_lsn == sections[sections.len() - 1].last_lsn
                     && stored.all(|section| !sparse_ids.contains(&section.run.id))
             });
-            if is_current && missing_count == 0 {
+            if is_current && (missing_count == 0 || !can_grow) {
                 continue;
             }
             if batch_bytes >= shared.config.compaction_step_bytes / BATCHES_PER_STEP {
@@ -92,10 +106,13 @@ impl<F: FileSystem> Engine<F> {
                     .push(HotCopyBatch { lists: Vec::new(), sparse_ids: sparse_ids.clone() });
                 batch_bytes = 0;
             }
-            plan.batches.last_mut().expect("a batch was added").lists.push(list.clone());
-            let key_bytes = list.memory_bytes / listed_count.max(1);
+            plan.batches
+                .last_mut()
+                .expect("a batch was added")
+                .lists
+                .push((list.clone(), can_grow));
             batch_bytes = batch_bytes
-                .saturating_add(key_bytes * missing_count)
+                .saturating_add(missing_bytes)
                 .saturating_add(list.memory_bytes / CHANGED_SHARE_DIVISOR);
         }
         Ok(plan)

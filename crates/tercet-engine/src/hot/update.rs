@@ -65,16 +65,14 @@ impl<F: FileSystem> Engine<F> {
         pace: &mut dyn FnMut(usize),
     ) -> Result<()> {
         let shared = &self.shared;
-        let budget_bytes = self.measure_hot_copy_budget()?;
-        if budget_bytes == 0 {
+        if self.measure_hot_copy_budget()? == 0 {
             return Ok(());
         }
-        let can_grow = shared.counters.hot_copy_bytes.get() < budget_bytes;
         let create_writer =
             || RunWriter::create_file(shared, FileKind::HotCopy, shared.hot_files.next_id.add(1));
         let mut outputs = Outputs { large: create_writer()?, small: create_writer()?, pace };
         let (mut scanner, mut updates) = (self.create_scanner(self.step_pacer.clone()), Vec::new());
-        for list in &batch.lists {
+        for &(ref list, can_grow) in &batch.lists {
             let data = shared.slots.lock_sections(list.slot);
             let (sections, copy) = (data.sections().to_vec(), data.hot_copy.clone());
             drop(data);

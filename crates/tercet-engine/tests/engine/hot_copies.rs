@@ -180,6 +180,10 @@ fn copies_give_way_before_the_disk_counts_as_full() {
     node.engine.release_hot_copy_space().unwrap();
     assert!(list_hot_files(&disk).is_empty() && !node.engine.is_disk_full().unwrap());
     read_keys(&node, &list).unwrap();
+
+    let written_bytes = node.engine.get_statistics().run_written_bytes_total;
+    update_copies(&node, &list);
+    assert_eq!(node.engine.get_statistics().run_written_bytes_total, written_bytes);
 }
 
 #[test]

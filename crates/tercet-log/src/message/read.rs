@@ -84,8 +84,13 @@ pub enum ReadOperation {
     /// `SizedHotKeys` may replace it.
     ListHotKeys { slots: Vec<Slot>, includes_sizes: bool },
     /// Like `Scan`, with a hash range for each target. A slot may occur several times. If a range has
-    /// several keys, all but a recently written one may be omitted.
-    ScanRanges { targets: Vec<(ReadTarget, HashRange)>, max_key_bytes: Option<u64> },
+    /// several keys, all but a recently written one may be omitted. With `skips_uncopied`, the answer may
+    /// start with `SkippedTargets`.
+    ScanRanges {
+        targets: Vec<(ReadTarget, HashRange)>,
+        max_key_bytes: Option<u64>,
+        skips_uncopied: bool,
+    },
     /// Like `ReadDigests`, for the keys of a `ScanRanges`.
     ReadRangeDigests { positions: Vec<(Slot, LogPosition, HashRange)>, max_key_bytes: Option<u64> },
     /// Like `ReadLog` with `committed_only`, but then it goes on sending records as they commit. A slot gets
@@ -260,6 +265,8 @@ pub enum ReadItem {
     },
     /// With the list's `size_classes`.
     SizedHotKeys(HotKeyList, Vec<u8>),
+    /// The ascending indexes of the targets that get no other item, because their slot's hot copy lacks them.
+    SkippedTargets(Vec<u32>),
 }
 
 /// Why a replica cannot answer a read. None of these means that the data is absent (I9).

@@ -1,5 +1,6 @@
 //! Compares tables with their lists of hot keys, and loads the keys that they lack.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
@@ -57,21 +58,20 @@ impl<'a, H: Host> Run<'a, H> {
 
     /// `prefixes` has an element for each destination. One request has all of them, so that the
     /// replica can join their disk reads.
-    pub(super) async fn load_hot_keys(&mut self, prefixes: &[u32]) {
-        let (mut reads, mut failed) = (Vec::new(), Vec::new());
+    pub(super) async fn load_hot_keys(&mut self, prefixes: &[u32], skips_uncopied: bool) {
+        let (mut reads, mut failed) = (VecDeque::new(), Vec::new());
         for (destination, &prefix) in self.load.destinations.iter().zip(prefixes) {
             reads.extend(self.begin_prefix_read(destination, prefix).await);
         }
-        let mut reads = reads.into_iter();
-        if let Err(error) = self.receive_prefixes(&mut reads, &mut failed).await {
+        if let Err(error) = self.receive_prefixes(&mut reads, skips_uncopied, &mut failed).await {
             tracing::debug!(%error, "cannot load hot keys");
         }
-        failed.extend(reads.map(|read| (read.destination, read.prefix)));
+        failed.extend(reads.into_iter().map(|read| (read.destination, read.prefix)));
         let (destinations, prefixes): (Vec<_>, _) =
             failed.into_iter().map(|(next, prefix)| (next.clone(), prefix)).unzip();
         // Keys that no replica supplies must not block those of other replica sets.
         if self.load.attempt + 1 < REPLICA_COUNT as u32 {
-            self.retry_work(Work::HotKeys(prefixes), destinations);
+            self.retry_work(Work::HotKeys { prefixes, skips_uncopied }, destinations);
         } else {
             self.reports.extend(destinations.into_iter().map(|next| (next, Report::FailedHotKey)));
         }
@@ -93,23 +93,34 @@ impl<'a, H: Host> Run<'a, H> {
     /// Removes each read from `reads` once the replica has answered it.
     async fn receive_prefixes(
         &mut self,
-        reads: &mut std::vec::IntoIter<PrefixRead<'a>>,
+        reads: &mut VecDeque<PrefixRead<'a>>,
+        skips_uncopied: bool,
         failed: &mut Vec<(&'a Arc<Destination>, u32)>,
     ) -> io::Result<()> {
-        let targets =
-            reads.as_slice().iter().map(|read| (read.target, get_hash_range(read.prefix)));
+        let targets = reads.iter().map(|read| (read.target, get_hash_range(read.prefix)));
         let (targets, max_key_bytes) = (Vec::from_iter(targets), self.host.get_large_key_bytes());
         let Some(&(ReadTarget { slot, .. }, _)) = targets.first() else { return Ok(()) };
-        let operation = ReadOperation::ScanRanges { targets, max_key_bytes: Some(max_key_bytes) };
+        let operation = ReadOperation::ScanRanges {
+            targets,
+            max_key_bytes: Some(max_key_bytes),
+            skips_uncopied,
+        };
         let mut stream = self.host.open_stream(self.build_request(slot, operation)).await?;
-        while let Some(read) = reads.as_slice().first() {
-            if reads.as_slice().iter().all(|read| read.destination.is_cancelled()) {
+        let mut first_item = stream.next_item(self.load.priority).await?;
+        if let Some(ReadItem::SkippedTargets(indexes)) = &first_item {
+            for read in indexes.iter().rev().filter_map(|&index| reads.remove(index as usize)) {
+                self.add_report(read.destination, Report::UncopiedHotKey(read.prefix));
+            }
+            first_item = None;
+        }
+        while let Some(read) = reads.front() {
+            if reads.iter().all(|read| read.destination.is_cancelled()) {
                 return Err(io::Error::other("the load was cancelled"));
             }
-            if !self.receive_prefix(&mut stream, read).await? {
+            if !self.receive_prefix(&mut stream, first_item.take(), read).await? {
                 failed.push((read.destination, read.prefix));
             }
-            reads.next();
+            reads.pop_front();
         }
         Ok(())
     }
@@ -118,12 +129,17 @@ impl<'a, H: Host> Run<'a, H> {
     async fn receive_prefix(
         &mut self,
         stream: &mut H::Stream,
+        mut first_item: Option<ReadItem>,
         read: &PrefixRead<'_>,
     ) -> io::Result<bool> {
         let HashRange { first, last } = get_hash_range(read.prefix);
         let mut builder = SegmentBuilder::new(read.hasher, first..=last);
         let lsn = loop {
-            match stream.next_item(self.load.priority).await? {
+            let item = match first_item.take() {
+                None => stream.next_item(self.load.priority).await?,
+                item => item,
+            };
+            match item {
                 Some(ReadItem::Effects { effects, .. }) => {
                     builder.push_effects(&effects).map_err(io::Error::other)?;
                 }

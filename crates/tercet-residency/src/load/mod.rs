@@ -167,7 +167,11 @@ pub(crate) enum Work {
     /// Compares the tables with these selections, one per destination.
     CheckHotKeys(Vec<HotKeySelection>),
     /// Loads the keys with these hash prefixes, one per destination.
-    HotKeys(Vec<u32>),
+    HotKeys {
+        prefixes: Vec<u32>,
+        /// The keys that a slot's hot copy lacks are reported instead.
+        skips_uncopied: bool,
+    },
     Sweep(Sweep),
     /// Sends lists to one replica. It has no destination.
     Publish(Vec<Arc<HotKeyList>>),
@@ -190,6 +194,8 @@ pub(crate) enum Report {
     FoundLargeKey(Bytes, u64),
     FinishedKey(Bytes, KeyResult),
     MissingHotKeys(Vec<u32>),
+    /// A load has skipped the key with this prefix.
+    UncopiedHotKey(u32),
     /// No replica has supplied a hot key.
     FailedHotKey,
     /// A replica has not received the slot's list.
@@ -255,7 +261,9 @@ impl Load {
             Work::CatchUp { positions, is_current } => run.catch_up(positions, *is_current).await,
             Work::Trim(large_keys, hot_keys) => run.trim_table(large_keys, hot_keys),
             Work::CheckHotKeys(selections) => run.check_hot_keys(selections).await,
-            Work::HotKeys(prefixes) => run.load_hot_keys(prefixes).await,
+            Work::HotKeys { prefixes, skips_uncopied } => {
+                run.load_hot_keys(prefixes, *skips_uncopied).await
+            }
         }
         let Run { reports, next_loads, sweep_summary, .. } = run;
         Outcome { load: self, reports, next_loads, sweep_summary }
@@ -294,7 +302,7 @@ impl<'a, H: Host> Run<'a, H> {
             Priority::SuccessorKey | Priority::SuccessorHotKeys => ReadClass::Maintenance,
         };
         let idle_timeout = IDLE_TIMEOUT * (1 + attempt / tercet_log::REPLICA_COUNT as u32);
-        let is_paced = self.load.is_paced() || matches!(self.load.work, Work::HotKeys(_));
+        let is_paced = self.load.is_paced() || matches!(self.load.work, Work::HotKeys { .. });
         StreamRequest { slot, class, operation, is_paced, replica_offset, attempt, idle_timeout }
     }
 

@@ -136,7 +136,7 @@ impl Entry {
             Work::Apply => Some(&mut self.apply_count),
             Work::Scan(_) => Some(&mut self.scan_count),
             Work::Trim(..) => Some(&mut self.trim_count),
-            Work::HotKeys(_) => Some(&mut self.hot_keys.loading_count),
+            Work::HotKeys { .. } => Some(&mut self.hot_keys.loading_count),
             _ => None,
         }
     }

@@ -29,11 +29,13 @@ const MAX_SLOTS_PER_CHECK: usize = 256;
 /// A node that has lost both neighbours can own two shares.
 const MAX_SHARE_COUNT: f64 = 2.0;
 
-/// Small keys are loaded first, since each saves as many misses as a large one.
+/// The order of loading. Each key saves as many misses, so the cheapest come first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum KeySize {
+enum KeyGroup {
     Small,
     Large,
+    /// Skipped by an earlier load for an owned slot. Each costs a disk read, as its fetch would.
+    Uncopied,
 }
 
 /// What the scheduler knows about one slot's hot keys.
@@ -45,9 +47,9 @@ pub(super) struct HotKeyState {
     /// The table must be compared with `selection`.
     pub is_check_due: bool,
     pub is_checked: bool,
-    /// What the last check found, apart from what loads have taken: by [`KeySize`], the prefixes in
+    /// What the last check found, apart from what loads have taken: by [`KeyGroup`], the prefixes in
     /// descending order, with the sizes of their keys.
-    missing_prefixes: [Vec<(u32, u32)>; 2],
+    missing_prefixes: [Vec<(u32, u32)>; 3],
     /// The most that any check has found.
     max_missing_count: usize,
     pub loading_count: u32,
@@ -93,10 +95,10 @@ pub(super) struct HotKeyPlanner {
     /// By [`Purpose`], the part of the tables' lists that fits in memory.
     pub cutoffs: [Cutoff; Purpose::ALL.len()],
     /// Includes the slots that have missing prefixes.
-    missing_slots: BTreeSet<(Priority, (Option<Purpose>, KeySize), Slot)>,
+    missing_slots: BTreeSet<(Priority, (Option<Purpose>, KeyGroup), Slot)>,
     load_counts: BTreeMap<Priority, usize>,
     /// Of the last load for an owned slot.
-    owned_key_size: KeySize,
+    owned_key_group: KeyGroup,
     /// Where the last load began in `missing_slots`, as a fraction of them.
     load_phase: f64,
     /// Of the last load that did not prefer the nearest replica.
@@ -118,7 +120,7 @@ impl HotKeyPlanner {
             cutoffs: Default::default(),
             missing_slots: BTreeSet::new(),
             load_counts: BTreeMap::new(),
-            owned_key_size: KeySize::Small,
+            owned_key_group: KeyGroup::Small,
             load_phase: 0.0,
             replica_offset: 0,
             warm_ups: WarmUps::default(),
@@ -130,7 +132,7 @@ impl HotKeyPlanner {
     }
 
     pub fn count_load(&mut self, load: &Load, change: i32) {
-        if let Work::HotKeys(prefixes) = &load.work {
+        if let Work::HotKeys { prefixes, .. } = &load.work {
             if change < 0 {
                 self.warm_ups.record_reads(load.priority, prefixes.len());
             }
@@ -154,17 +156,25 @@ impl HotKeyPlanner {
         (state.selection, state.cutoff) = (selection, cutoff);
     }
 
+    /// A load reports its skipped prefixes in descending order.
+    pub fn add_uncopied_prefix(&mut self, slot: Slot, entry: &mut Entry, prefix: u32) {
+        let group = (self.roles.find_purpose(entry), KeyGroup::Uncopied);
+        self.missing_slots.insert((entry.goal.get_hot_key_priority(), group, slot));
+        let (key_bytes, _) = entry.hot_keys.selection.estimate_key_bytes(prefix);
+        entry.hot_keys.missing_prefixes[KeyGroup::Uncopied as usize].push((prefix, key_bytes));
+    }
+
     pub fn set_missing_prefixes(&mut self, slot: Slot, entry: &mut Entry, prefixes: Vec<u32>) {
         let priority = entry.goal.get_hot_key_priority();
         let (purpose, state) = (self.roles.find_purpose(entry), &mut entry.hot_keys);
         state.missing_prefixes = Default::default();
         for &prefix in prefixes.iter().rev() {
             let (key_bytes, is_small) = state.selection.estimate_key_bytes(prefix);
-            let size = if is_small { KeySize::Small } else { KeySize::Large };
-            if state.missing_prefixes[size as usize].is_empty() {
-                self.missing_slots.insert((priority, (purpose, size), slot));
+            let group = if is_small { KeyGroup::Small } else { KeyGroup::Large };
+            if state.missing_prefixes[group as usize].is_empty() {
+                self.missing_slots.insert((priority, (purpose, group), slot));
             }
-            state.missing_prefixes[size as usize].push((prefix, key_bytes));
+            state.missing_prefixes[group as usize].push((prefix, key_bytes));
         }
         let added_count = prefixes.len().saturating_sub(state.max_missing_count);
         self.warm_ups.add_missing_keys(priority, added_count);
@@ -219,7 +229,10 @@ impl LoadScheduler {
                 .is_none_or(|&count| count < self.config.stream_count)
                 && let Some((destinations, prefixes)) = self.take_missing_prefixes(priority)
             {
-                let mut load = Load::new(Work::HotKeys(prefixes), destinations, priority);
+                let skips_uncopied = priority == Priority::OwnedHotKeys
+                    && self.hot_keys.owned_key_group != KeyGroup::Uncopied;
+                let work = Work::HotKeys { prefixes, skips_uncopied };
+                let mut load = Load::new(work, destinations, priority);
                 // A warm-up uses all three disks. The keys that become hot later stay within the zone.
                 if priority != Priority::SuccessorHotKeys || self.status.awaited_hot_key_count > 0 {
                     self.hot_keys.replica_offset += 1;
@@ -237,32 +250,34 @@ impl LoadScheduler {
     /// divides them among the replica sets.
     fn take_missing_prefixes(&mut self, priority: Priority) -> Option<(Destinations, Vec<u32>)> {
         let (mut destinations, mut prefixes, mut replicas) = (Vec::new(), Vec::new(), None);
-        let HotKeyPlanner { missing_slots: slots, load_phase, load_counts, owned_key_size, .. } =
-            &mut self.hot_keys;
+        let HotKeyPlanner {
+            missing_slots: slots, load_phase, load_counts, owned_key_group, ..
+        } = &mut self.hot_keys;
         let &first_key = slots
-            .range((priority, (None, KeySize::Small), 0)..)
+            .range((priority, (None, KeyGroup::Small), 0)..)
             .next()
             .filter(|key| key.0 == priority)?;
         // Clients wait for the small keys of owned slots, so the large ones do not share the disks with them.
         if priority == Priority::OwnedHotKeys {
             let is_loading = load_counts.get(&priority).is_some_and(|&count| count > 0);
-            if is_loading && first_key.1.1 > *owned_key_size {
+            if is_loading && *owned_key_group == KeyGroup::Small && first_key.1.1 != KeyGroup::Small
+            {
                 return None;
             }
-            *owned_key_size = first_key.1.1;
+            *owned_key_group = first_key.1.1;
         }
         let last_key = (priority, first_key.1, Slot::MAX);
         *load_phase = (*load_phase + std::f64::consts::GOLDEN_RATIO).fract();
         let start_index = *load_phase * slots.range(first_key..=last_key).count() as f64;
         let &start_key = slots.range(first_key..).nth(start_index as usize)?;
-        let (size_index, mut load_bytes) = (first_key.1.1 as usize, 0);
+        let (group_index, mut load_bytes) = (first_key.1.1 as usize, 0);
         while prefixes.len() < MAX_PREFIXES_PER_LOAD
             && load_bytes < MAX_BYTES_PER_LOAD
             && let Some(&key @ (.., slot)) =
                 slots.range(start_key..=last_key).chain(slots.range(first_key..start_key)).next()
         {
             let Some(entry) = self.entries.get_mut(slot).filter(|entry| {
-                !entry.hot_keys.missing_prefixes[size_index].is_empty()
+                !entry.hot_keys.missing_prefixes[group_index].is_empty()
                     && entry.goal.get_hot_key_priority() == priority
             }) else {
                 slots.remove(&key);
@@ -271,7 +286,7 @@ impl LoadScheduler {
             if *replicas.get_or_insert(entry.replicas) != entry.replicas {
                 break;
             }
-            let (prefix, key_bytes) = entry.hot_keys.missing_prefixes[size_index].pop()?;
+            let (prefix, key_bytes) = entry.hot_keys.missing_prefixes[group_index].pop()?;
             prefixes.push(prefix);
             load_bytes += u64::from(key_bytes);
             destinations.push(entry.destination.clone());

@@ -371,6 +371,9 @@ impl LoadScheduler {
                 Report::MissingHotKeys(prefixes) => {
                     self.hot_keys.set_missing_prefixes(slot, entry, prefixes);
                 }
+                Report::UncopiedHotKey(prefix) => {
+                    self.hot_keys.add_uncopied_prefix(slot, entry, prefix)
+                }
                 Report::FailedHotKey => entry.hot_keys.is_check_due = true,
                 Report::FailedPublication => entry.is_list_published = false,
                 Report::Swept(list) => swept_lists.push(list),

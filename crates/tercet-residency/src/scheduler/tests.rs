@@ -121,20 +121,26 @@ fn successor_reads_hot_keys_from_several_replica_sets_at_once() {
 }
 
 #[test]
-fn claimant_loads_each_hot_key_once_and_the_small_ones_first() {
+fn claimant_loads_each_hot_key_once_from_small_to_uncopied() {
     let mut scheduler = create_loaded_scheduler(&[Goal::Owned]);
     let size_classes = [100_000, 100].map(get_size_class).repeat(50);
     let list = HotKeyList { hash_prefixes: (0..100).collect(), size_classes, ..Default::default() };
     let entry = scheduler.entries.get_mut(0).unwrap();
     scheduler.hot_keys.set_list(entry, Arc::new(list));
     scheduler.hot_keys.set_missing_prefixes(0, entry, (0..100).collect());
-    for first_prefix in [1, 0] {
+    let [small, large] = [1, 0].map(|first| Vec::from_iter((first..100).step_by(2)));
+    for expected in [vec![(small, true)], vec![(large, true), (vec![7], false)]] {
         scheduler.start_hot_key_loads(Time(0));
         scheduler.check_hot_keys(Time(0), &BTreeSet::from([0]));
-        let [load] = <[Load; 1]>::try_from(scheduler.queue.start_loads(Time(0), 0)).ok().unwrap();
-        let expected = Vec::from_iter((first_prefix..100).step_by(2));
-        assert!(matches!(&load.work, Work::HotKeys(prefixes) if *prefixes == expected));
-        let (reports, next_loads, sweep_summary) = Default::default();
+        let mut loads = scheduler.queue.start_loads(Time(0), 0);
+        let describe = |load: &Load| match &load.work {
+            Work::HotKeys { prefixes, skips_uncopied } => (prefixes.clone(), *skips_uncopied),
+            _ => panic!("a check has started during a load"),
+        };
+        assert_eq!(Vec::from_iter(loads.iter().map(describe)), expected);
+        let load = loads.remove(0);
+        let reports = vec![(load.destinations[0].clone(), Report::UncopiedHotKey(7))];
+        let (next_loads, sweep_summary) = Default::default();
         scheduler.handle_outcome(Time(0), Outcome { load, reports, next_loads, sweep_summary });
     }
 }
@@ -324,7 +330,7 @@ fn cold_claim_scans_first_if_that_supplies_its_hot_keys_sooner_and_fits() {
         scheduler.loading_slots.insert(0);
         let memory = MemoryStatus { limit_bytes: 1_000_000_000, used_bytes, ..Default::default() };
         let loads = scheduler.start_loads(Time(0), memory);
-        let key_loads = loads.iter().filter(|load| matches!(load.work, Work::HotKeys(_)));
+        let key_loads = loads.iter().filter(|load| matches!(load.work, Work::HotKeys { .. }));
         assert_eq!(key_loads.count(), expected, "{sizes:?}");
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tercet_engine::fs::FileSystem;
 use tercet_engine::{HotCopyBatch, HotKeyLists, Result};
-use tercet_log::message::{HotKeyList, ReadItem};
+use tercet_log::message::{HotKeyList, ReadItem, ReadSelection, ReadTarget};
 use tercet_log::{Slot, Time};
 
 use super::StorageNode;
@@ -71,6 +71,20 @@ impl<F: FileSystem> StorageNode<F> {
         }
     }
 
+    /// Each of these would cost a disk read, and delay the many keys behind it.
+    pub(super) fn remove_uncopied_targets(
+        &self,
+        targets: &mut Vec<(ReadTarget, ReadSelection)>,
+    ) -> ReadItem {
+        let (mut indexes, mut skipped_indexes) = (0.., Vec::new());
+        targets.retain(|(target, selection)| {
+            let is_skipped = self.engine.is_uncopied(target.slot, selection.range);
+            skipped_indexes.extend(indexes.next().filter(|_| is_skipped));
+            !is_skipped
+        });
+        ReadItem::SkippedTargets(skipped_indexes)
+    }
+
     /// Returns the updates of hot copies that are due. The driver runs all of them before the next call.
     pub fn plan_hot_copies(&self, now: Time) -> Result<Vec<HotCopyBatch>> {
         let lists = self.hot_keys.lock().lists.clone();
@@ -78,7 +92,7 @@ impl<F: FileSystem> StorageNode<F> {
         let mut state = self.hot_keys.lock();
         state.key_counts = [plan.listed_count, plan.missing_count];
         if now < state.update_time
-            && plan.missing_count <= plan.listed_count / MAX_MISSING_SHARE_DIVISOR
+            && plan.addable_count <= plan.listed_count / MAX_MISSING_SHARE_DIVISOR
         {
             return Ok(Vec::new());
         }

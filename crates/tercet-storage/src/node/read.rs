@@ -82,7 +82,10 @@ impl<F: FileSystem> StorageNode<F> {
         let mut scanner = self.engine.create_scanner(pacer.clone());
         let read_slots = |mut targets: Vec<(ReadTarget, ReadSelection)>| {
             scanner.plan_slots(targets.iter().map(|(target, _)| target.slot));
-            if matches!(operation, ReadOperation::ScanRanges { .. }) {
+            if let ReadOperation::ScanRanges { skips_uncopied, .. } = *operation {
+                if skips_uncopied {
+                    _ = writer.add_item(self.remove_uncopied_targets(&mut targets));
+                }
                 let ranges = targets
                     .iter_mut()
                     .map(|(target, selection)| (target.slot, &mut selection.range));
@@ -130,7 +133,7 @@ impl<F: FileSystem> StorageNode<F> {
                 let selection = select_range(hash_range, max_key_bytes);
                 read_slots(targets.iter().map(|&target| (target, selection.clone())).collect());
             }
-            ReadOperation::ScanRanges { ref targets, max_key_bytes } => {
+            ReadOperation::ScanRanges { ref targets, max_key_bytes, .. } => {
                 let select = |&(target, range)| (target, select_range(range, max_key_bytes));
                 read_slots(targets.iter().map(select).collect());
             }

@@ -121,7 +121,11 @@ fn successors_and_handoff_targets_read_a_confirmed_slot_without_a_peer() {
     let target = ReadTarget { slot: hash_slot(b"0"), owner_epoch: None, min_lsn: 0 };
     let (hash_range, max_key_bytes) = (HashRange::ALL, Some(1 << 20));
     for operation in [
-        ReadOperation::ScanRanges { targets: vec![(target, hash_range)], max_key_bytes },
+        ReadOperation::ScanRanges {
+            targets: vec![(target, hash_range)],
+            max_key_bytes,
+            skips_uncopied: false,
+        },
         ReadOperation::Scan { targets: vec![target], hash_range, max_key_bytes },
     ] {
         let items =
