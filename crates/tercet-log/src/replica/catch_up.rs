@@ -215,9 +215,15 @@ impl Replica {
         self.catch_up.has_snapshot_blocks = is_supported;
     }
 
-    /// Reports the size of the complete snapshots of one request, which sizes the next ones.
-    pub fn record_snapshot_bytes(&mut self, slot_count: usize, byte_count: u64) {
-        self.catch_up.snapshot_slot_count.record_answer(slot_count, byte_count);
+    /// Reports the size of the complete snapshots of one request, and the time since its first response.
+    /// They size the next requests.
+    pub fn record_snapshot_bytes(
+        &mut self,
+        slot_count: usize,
+        byte_count: u64,
+        duration: Duration,
+    ) {
+        self.catch_up.snapshot_slot_count.record_answer(slot_count, byte_count, duration);
     }
 
     /// Returns how many of `byte_count` copied bytes are exempt from the driver's rate limit, so that

@@ -5,6 +5,7 @@
 //! disk read, a core and a disk write (`journal/storage-rebuild.md`).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::catch_up::ActiveCopy;
 use super::copy_choice::CopyKind;
@@ -14,10 +15,15 @@ const MAX_SNAPSHOT_REQUESTS_PER_PEER: usize = 4;
 const MAX_SNAPSHOT_REQUEST_COUNT: usize = 24;
 /// The intended size of an answer, which becomes one file. A failure wastes at most that much.
 const SNAPSHOT_REQUEST_BYTES: u64 = 64 << 20;
+/// On a slow disk an answer is smaller, so that it takes this long. A flush at a source meanwhile outdates
+/// the positions that its peer has digested, and moves the slots' later records to the WAL on its disk.
+const SNAPSHOT_REQUEST_DURATION: Duration = Duration::from_secs(2);
+/// Bounds the number of files if the duration has another cause than the size.
+const MIN_SNAPSHOT_REQUEST_BYTES: u64 = 256 << 10;
 /// The slots of a first request, and the most by which that number is multiplied in one step.
 const SLOT_COUNT_FACTOR: usize = 8;
 
-/// The number of slots whose snapshots should take `SNAPSHOT_REQUEST_BYTES`. A request that is too long
+/// The number of slots whose snapshots should fill one request. One that is too long
 /// gets cut off, which wastes all that its two peers have read ahead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct SnapshotSlotCount(pub usize);
@@ -29,8 +35,11 @@ impl Default for SnapshotSlotCount {
 }
 
 impl SnapshotSlotCount {
-    pub fn record_answer(&mut self, slot_count: usize, byte_count: u64) {
-        let estimate = SNAPSHOT_REQUEST_BYTES * slot_count as u64 / byte_count.max(1);
+    pub fn record_answer(&mut self, slot_count: usize, byte_count: u64, duration: Duration) {
+        let timely_bytes = byte_count as f64 * SNAPSHOT_REQUEST_DURATION.div_duration_f64(duration);
+        let request_bytes =
+            (timely_bytes as u64).clamp(MIN_SNAPSHOT_REQUEST_BYTES, SNAPSHOT_REQUEST_BYTES);
+        let estimate = request_bytes * slot_count as u64 / byte_count.max(1);
         let max_count = self.0.max(slot_count * SLOT_COUNT_FACTOR);
         self.0 = estimate.clamp(1, max_count as u64) as usize;
     }
@@ -103,5 +112,21 @@ impl CopyBatches {
         self.lanes.into_iter().flat_map(|((peer, kind), lane)| {
             lane.batches.into_iter().map(move |slots| ActiveCopy::new(peer, kind, slots))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_answer_shortens_the_next_request_down_to_the_minimum_size() {
+        for (slot_bytes, seconds, expected_count) in
+            [(1 << 20, 1, 16), (1 << 20, 8, 2), (64 << 10, 60, 4)]
+        {
+            let mut count = SnapshotSlotCount::default();
+            count.record_answer(8, 8 * slot_bytes, Duration::from_secs(seconds));
+            assert_eq!(count.0, expected_count);
+        }
     }
 }

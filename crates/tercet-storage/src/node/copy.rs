@@ -22,6 +22,8 @@ const FULL_DISK_STEP_DIVISOR: u64 = 8;
 pub struct CopyReceiver<F: FileSystem> {
     id: CopyId,
     builder: Option<SnapshotBuilder<F>>,
+    /// Of the first item, which follows the wait in the peer's queue.
+    start_time: Option<Time>,
     received_bytes: usize,
     complete_snapshot_bytes: usize,
     last_complete_slot: Option<Slot>,
@@ -35,6 +37,7 @@ impl<F: FileSystem> CopyReceiver<F> {
         Self {
             id,
             builder: None,
+            start_time: None,
             received_bytes: 0,
             complete_snapshot_bytes: 0,
             last_complete_slot: None,
@@ -78,6 +81,7 @@ impl<F: FileSystem> CopyReceiver<F> {
     }
 
     fn handle_item(&mut self, node: &StorageNode<F>, item: ReadItem, now: Time) -> Result<()> {
+        self.start_time.get_or_insert(now);
         self.received_bytes += measure_item(&item);
         match item {
             ReadItem::Effects { slot, effects } => {
@@ -174,7 +178,8 @@ impl<F: FileSystem> CopyReceiver<F> {
                 history: end.history.clone(),
             }));
             let byte_count = self.complete_snapshot_bytes as u64;
-            node.lock_replica().record_snapshot_bytes(staged.slots().len(), byte_count);
+            let duration = now.duration_since(self.start_time.unwrap_or(now));
+            node.lock_replica().record_snapshot_bytes(staged.slots().len(), byte_count, duration);
             node.staged_snapshots.lock().insert(self.id, staged);
             Ok(())
         });

@@ -345,7 +345,11 @@ fn snapshots_are_requested_in_parallel_and_sized_by_earlier_answers() {
             lsn: 9,
             history: build_history(&[(1, 1)]),
         };
-        replica.record_snapshot_bytes(targets.len(), slot_bytes * targets.len() as u64);
+        replica.record_snapshot_bytes(
+            targets.len(),
+            slot_bytes * targets.len() as u64,
+            Duration::ZERO,
+        );
         replica.handle_copy_end(id, targets.iter().map(build_end).collect(), now);
         requests = poll_snapshot_requests(&mut replica);
         assert_eq!(
