@@ -30,7 +30,7 @@ pub struct ControllerConfig {
     pub initial_storage_nodes: usize,
 
     /// How long a storage node is down before other nodes of its zone replace it
-    #[arg(long, value_name = "DURATION", default_value = "2m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = humantime::parse_duration)]
     pub storage_replacement_delay: Duration,
 
     /// Evacuate a compute node whose round trip to a storage quorum exceeds this, and four times

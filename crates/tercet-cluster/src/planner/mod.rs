@@ -82,7 +82,7 @@ impl Default for PlannerConfig {
         Self {
             initial_compute_node_count: 1,
             initial_storage_node_count: 3,
-            storage_replacement_delay: Duration::from_secs(120),
+            storage_replacement_delay: Duration::from_secs(30),
             degraded_round_trip: Duration::from_millis(15),
             is_weighted_by_load: true,
             has_read_replicas: false,

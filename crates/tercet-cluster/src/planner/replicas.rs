@@ -24,6 +24,9 @@ const MAX_SWITCHING_SLOT_COUNT: usize = 2048;
 const MAX_SWITCHING_RANGE_COUNT: usize = 128;
 /// A learner that restarts sooner keeps what it has copied.
 const LEARNER_DOWN_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node that has been down for this long, and for `storage_replacement_delay`, is not expected to
+/// return. Until then it keeps the replicas whose log only it has for a reader.
+const LOSS_TIMEOUT: Duration = Duration::from_secs(120);
 /// A shorter lag is no reason to discard what another zone's learner has copied.
 const NON_VOTING_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -31,6 +34,8 @@ const NON_VOTING_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct ReplicaPlanner {
     next_round_time: Time,
     down_nodes: ConditionTimers<NodeId>,
+    /// Those of them whose zone has an active node. The nodes of a failed zone return one by one.
+    replaceable_nodes: ConditionTimers<NodeId>,
     non_voting_nodes: ConditionTimers<NodeId>,
     learners: LearnerTracker,
     /// The zones in which slots of a leaving node wait for room.
@@ -69,14 +74,19 @@ impl ReplicaPlanner {
         if old_exclusions.keys().any(|id| !self.learners.excluded_nodes.contains_key(id)) {
             self.balanced_nodes.clear();
         }
-        let mut departures = Departures::default();
+        let (mut departures, delay) = (Departures::default(), config.storage_replacement_delay);
+        let active_nodes = topology.storage_nodes.values().filter(|node| node.is_active());
+        let active_zones = BTreeSet::from_iter(active_nodes.map(|node| &node.zone));
         for (&id, node) in &topology.storage_nodes {
             let downtime = node.is_down.then(|| self.down_nodes.observe_key(id, now));
-            let is_lost = node.is_superseded || downtime >= Some(config.storage_replacement_delay);
+            let is_lost = node.is_superseded || downtime >= Some(delay.max(LOSS_TIMEOUT));
             if is_lost {
                 departures.lost_nodes.insert(id);
             }
-            let is_leaving = is_lost || node.is_draining;
+            let is_replaced = node.is_down
+                && active_zones.contains(&node.zone)
+                && self.replaceable_nodes.observe_key(id, now) >= delay;
+            let is_leaving = is_lost || is_replaced || node.is_draining;
             if is_leaving {
                 departures.leaving_nodes.insert(id);
             }
@@ -90,6 +100,7 @@ impl ReplicaPlanner {
             }
         }
         self.down_nodes.finish_round(now);
+        self.replaceable_nodes.finish_round(now);
         self.non_voting_nodes.finish_round(now);
 
         self.full_zones.clear();

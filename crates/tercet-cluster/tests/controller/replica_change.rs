@@ -1,6 +1,5 @@
 use std::collections::BTreeSet;
 
-use tercet_cluster::planner::PlannerConfig;
 use tercet_cluster::status::BackupStatus;
 use tercet_cluster::{ClientCommand, ControllerError, LeaderCommand, ReaderPosition};
 use tercet_log::{NodeId, SLOT_COUNT, SlotRange};
@@ -46,12 +45,25 @@ fn spreads_replicas_of_down_node_over_its_zone_after_delay() {
     let node = cluster.get_placement(0).replicas[0];
     let range = SlotRange::new(0, cluster.count_slots(node) as u16 - 1);
     cluster.get_node_mut(node).state = ProcessState::Killed;
-    cluster.assert_no_slot_moves(120 * SECOND);
+    cluster.assert_no_slot_moves(30 * SECOND);
     assert!(cluster.run_until(|cluster| cluster.count_slots(node) == 0) < 5 * SECOND);
     let topology = cluster.get_topology();
     let recipients: BTreeSet<_> =
         topology.slots.iter_range(range).map(|(_, placement)| placement.replicas[0]).collect();
     assert_eq!(recipients.len(), 8);
+}
+
+#[test]
+fn first_node_of_a_returning_zone_does_not_replace_the_others() {
+    let mut cluster = MockCluster::start(3, 6);
+    let node = cluster.get_placement(0).replicas[0];
+    let slot_count = cluster.count_slots(node);
+    cluster.iter_zone_mut("a").for_each(|node| node.state = ProcessState::Paused);
+    cluster.run_for(60 * SECOND);
+    cluster.get_node_mut(node).state = ProcessState::Running;
+    cluster.run_for(25 * SECOND);
+    assert_eq!(cluster.count_slots(node), slot_count);
+    assert!(cluster.run_until(|cluster| cluster.count_slots(node) == SLOT_COUNT) < 15 * SECOND);
 }
 
 #[test]
@@ -324,7 +336,7 @@ fn new_leader_keeps_the_replica_of_a_reader_although_its_node_is_down() {
     let (mut cluster, old_node) = drain_until_reader_is_awaited();
     cluster.get_node_mut(old_node).state = ProcessState::Paused;
     cluster.replace_leader();
-    cluster.run_for(20 * SECOND);
+    cluster.run_for(110 * SECOND);
     assert!(cluster.get_placement(0).replicas.contains(&old_node));
 }
 
@@ -355,8 +367,7 @@ fn third_drain_does_not_wait_for_a_reader_whose_log_is_gone() {
             true => cluster.get_node_mut(old_node).state = ProcessState::Killed,
             false => cluster.get_node_mut(old_node).served_readers.clear(),
         }
-        let replacement_delay = PlannerConfig::default().storage_replacement_delay;
-        cluster.run_for(15 * SECOND + replacement_delay * u32::from(is_lost));
+        cluster.run_for(15 * SECOND + 120 * SECOND * u32::from(is_lost));
         assert_eq!(cluster.count_slots(old_node), 0);
     }
 }
