@@ -7,14 +7,17 @@ use tercet_testkit::{Node, Role};
 use crate::experiment::{Experiment, System};
 use crate::phase::summarize_phases;
 use crate::report::Report;
-use crate::testbed::{ScheduleResult, Testbed, read_metric};
+use crate::testbed::{ScheduleResult, Testbed, read_metrics};
 
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+const METRICS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The storage nodes' totals at one time.
 struct Sample {
     offset: Duration,
     copied_bytes: f64,
+    /// What the sources have read from their disks for snapshots.
+    snapshot_read_bytes: f64,
     copying_slot_count: f64,
     unconfirmed_slot_count: f64,
 }
@@ -22,16 +25,26 @@ struct Sample {
 type SlotCounter = fn(&Sample) -> f64;
 
 fn take_sample(nodes: &[Node], start_time: Instant) -> Sample {
+    let names = [
+        "copied_bytes_total",
+        "bulk_read_bytes_total{flow=\"Snapshot\"}",
+        "learner_slots",
+        "lagging_slots",
+        "unconfirmed_slots",
+    ]
+    .map(|name| format!("tercet_storage_{name}"));
     // A node that is down counts as 0.
-    let sum_metric = |name: &str| -> f64 {
-        let name = format!("tercet_storage_{name}");
-        nodes.iter().filter_map(|node| read_metric(node, &name).ok()?).sum()
-    };
+    let values = Vec::from_iter(
+        nodes.iter().filter_map(|node| read_metrics(node, &names, METRICS_TIMEOUT).ok()),
+    );
+    let [copied_bytes, snapshot_read_bytes, learner_count, lagging_count, unconfirmed_slot_count] =
+        std::array::from_fn(|index| values.iter().filter_map(|values| values[index]).sum::<f64>());
     Sample {
         offset: start_time.elapsed(),
-        copied_bytes: sum_metric("copied_bytes_total"),
-        copying_slot_count: sum_metric("learner_slots") + sum_metric("lagging_slots"),
-        unconfirmed_slot_count: sum_metric("unconfirmed_slots"),
+        copied_bytes,
+        snapshot_read_bytes,
+        copying_slot_count: learner_count + lagging_count,
+        unconfirmed_slot_count,
     }
 }
 
@@ -78,7 +91,9 @@ pub(crate) fn measure_round(
         let seconds = (end.offset - start.offset).as_secs_f64();
         let figures = [
             ("s", seconds),
+            ("end after the fault s", end.offset.saturating_sub(fault_offset).as_secs_f64()),
             ("received GB", (end.copied_bytes - start.copied_bytes) / 1e9),
+            ("read GB", (end.snapshot_read_bytes - start.snapshot_read_bytes) / 1e9),
             ("unfinished slots", count_slots(end)),
         ];
         (report.measurements)

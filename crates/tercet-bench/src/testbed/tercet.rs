@@ -462,7 +462,7 @@ pub fn sum_metric(nodes: &[Node], role: Role, prefix: &str) -> anyhow::Result<f6
 }
 
 /// Returns the sum of the node's samples that start with `prefix`, if it has any.
-pub(crate) fn read_metric(node: &Node, prefix: &str) -> anyhow::Result<Option<f64>> {
+fn read_metric(node: &Node, prefix: &str) -> anyhow::Result<Option<f64>> {
     read_metrics(node, &[prefix], DEFAULT_TIMEOUT).map(|[value]| value)
 }
 
