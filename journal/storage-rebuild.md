@@ -102,6 +102,23 @@ A script killed one of three storage nodes, waited 6 s, and started it with an e
 
 **A learner first asks for the log.** The source reads up to two flushes of its WAL to find that the start is gone. Those reads had the lowest priority but one, and 98 MB delayed the first snapshot by 22 to 50 s on slow disks. They now have the copy's share.
 
+## Two copies for 10.5 minutes
+
+**Problem.** On separate machines, a lost node's 16 GB had two copies for 10.5 minutes. The target is 2.
+
+**The limit.** Both sources read all runs. In three replica sets, as in the customer's cluster, each of six sources reads 5.3 GB, which takes **43 s** at 125 MB/s, and eight receivers write for 16 s.
+That cluster had one set for each node, so its limit was 128 s. It would be 64 s without the second replica's comparison.
+
+| Part | Finding | Change |
+|---|---|---|
+| The controller's delay | 2 minutes, the whole target | 30 s. A replica that only the down node can give a log reader still waits for 2 minutes. The 30 s start only once another node of the zone runs, or the first node of a returning zone would copy all of it |
+| The read limit | It had settled far below the disks | [A new rule](read-priorities.md#hot-keys-at-the-volumes-bandwidth) |
+| Requests of 64 MiB | Twelve streams share a source's disk, so one lasts 6 s, and longer beside other loads. A flush meanwhile wastes what the peer has digested, and the learner's next records must come from the WAL on the disk | A request is sized to last 2 s |
+| The second source's reads | Half of all reads | Kept: they are the only check of a snapshot's contents |
+| `--catch-up-rate`, and 40% of the cores | 500 MB/s for each receiver, and by the profile above 0.45 cores for each source | None: neither is reached at 125 MB/s |
+
+A delay of 10 s would gain 20 s more, but most restarts of a pod would then move slots away and back. With 30 s, a reboot of 90 s does that to what a minute copies.
+
 ## A nearly full disk
 
 A member with 740 MB of runs missed a rewrite of all keys, and restarted with `--max-disk-usage` at 1.25 times that size plus 200 or 350 MB. One run each, on a busy machine:
