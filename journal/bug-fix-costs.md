@@ -1,7 +1,7 @@
 # What the bug fixes of cluster version 7 cost
 
 No answer was wrong in any run, and every fault was recovered from within 0.4 s. At 150,000 operations per second, the fixes add 12 µs of CPU time to an operation (18%), of which 9 are in the storage nodes.
-They add 0.25 ms to read p99 and 0.6 ms to write p99. Nothing was profiled, so the responsible commit is unknown.
+They add 0.25 ms to read p99 and 0.6 ms to write p99. A later profile found [the comparisons of flushed sections](shared-comparisons.md).
 
 ## Method
 

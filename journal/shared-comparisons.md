@@ -36,3 +36,29 @@ The healthy case of [bug-fix-costs.md](bug-fix-costs.md#method), with release bu
 The seconds with comparisons still had a read p99 of 0.9 to 1.2 ms against 0.6 to 0.8, so the interval became 0.47 s.
 
 **Wrong guess.** We first suspected the check for lagging slots, which each follower makes under the replica's lock. All work for followers was 0.3% of the profile.
+
+## Against the previous release
+
+The same method, for bbda1998 and 0c2781c9. The latter also has hot copies and larger hot sets. The paced round outlasts 8 s, so a second case ran for 35 s.
+
+| Duration | Commit | Read p99 | Write p99 | CPU, all servers | CPU, storage nodes | Steal, % |
+|---|---|---|---|---|---|---|
+| 8 s | bbda1998 | 1.05, 0.85, 0.74 | 3.71, 3.06, 2.90 | 65.3, 64.3, 60.7 | 21.4, 21.2, 21.2 | 1.0, 0.3, 0 |
+| | 0c2781c9 | 4.48, 0.82, 0.83 | 9.41, 4.29, 3.55 | 75.0, 67.8, 68.3 | 23.8, 25.1, 25.3 | 15.6, 0, 0 |
+| 35 s | bbda1998 | 3.42, 2.85, 0.69 | 6.14, 5.86, 2.81 | 64.0, 65.3, 59.2 | 19.0, 18.9, 21.2 | 12.2, 12.5, 0 |
+| | 0c2781c9 | 1.94, 0.84, 0.73 | 4.45, 3.39, 3.10 | 67.8, 73.7, 68.3 | 23.1, 24.4, 23.6 | 1.8, 0, 0 |
+
+Write p99 is higher than in the table above. The interval of 0.47 s was not measured apart from the other changes, so the cause is unknown.
+
+**Recovery.** The fixes had not slowed the takeover of a silent zone. In six runs each, the slots were served after 0.27 to 0.32 s on f55c81a2, and 0.28 to 0.30 s on 35b60240.
+That is the edge of one of the benchmark's 50 ms windows. Recovery was 0.30 to 0.35 s, against 0.35 s in four runs, and 0.5 and 1.1 s in the others. The first comparison comes long after these faults.
+
+| Recovery, s | Crash | Pause | Silent zone |
+|---|---|---|---|
+| bbda1998 | 0.30, 0.30, 0.30 | 0.30, 0.30, 0.30 | 0.30, 0.30, 0.30, 0.75, 0.30, 0.30 |
+| 6dea199e | | | 0.35, 0.35, 0.30 |
+| 6dea199e with shared comparisons | | | 0.35, 0.35, 0.35 |
+| 0c2781c9 | 1.10, 0.90, 0.30 | 1.35, 0.95, 1.25 | 1.50, 1.60, 1.60, 1.50, 1.75, 1.45 |
+
+The last row is a regression whose cause was not found. Its slots were served after 0.25 to 0.29 s, and 8,000 to 40,000 requests then got `TRYAGAIN`.
+A small cluster on busy cores showed it too, also with `--wait-for-successors`, with a hot set of 14%, and without the shedding for an overloaded slot.
