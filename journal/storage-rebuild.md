@@ -117,6 +117,28 @@ That cluster had one set for each node, so its limit was 128 s. It would be 64 s
 | The second source's reads | Half of all reads | Kept: they are the only check of a snapshot's contents |
 | `--catch-up-rate`, and 40% of the cores | 500 MB/s for each receiver, and by the profile above 0.45 cores for each source | None: neither is reached at 125 MB/s |
 
+**Results.** [The command](../docs/performance.md#rebuilding-a-storage-node) copies 620 MB from two sources of 15.6 MB/s, which allows 40 s. The runs alternated, on five cores of a machine with a load average near 100 and one disk for all nodes.
+
+| Build | Two copies, s | The copy, s | Write p99, ms: healthy | During the copy |
+|---|---|---|---|---|
+| bbda1998 | 189, 189, 186 | 67, 66, 63 | 9.7, 18, 10 | 37, 71, 49 |
+| The new read limit only, one run | | 61 | 12 | 26 |
+| Now | **81, 80, 84** | 48, 48, 52 | 29, 25, 9.8 | 29, 17, 46 |
+
+So the delay gains 90 s, the size of the requests about 12 s, and the read limit about 5 s. The sources read 2.06 times what was received. The healthy p99 varies too much here to show a cost.
+The 10.5 minutes were not reproduced: these runs had no silent zone and no loading compute nodes.
+
+| Other workloads, one run each | Limit, s | bbda1998 | Now |
+|---|---|---|---|
+| 15 storage nodes with 280 MB, so six sources, at 15.6 MB/s | 6 | 8.0 | 7.4 |
+| An empty disk gets 1.86 GB from two sources of 125 MB/s, at 30,000 operations per second | 15 | 35 | 35; 29 in a second run |
+
+**At the full rate, the spare rate stands in the way.** In that second run, healthy writes already took 7 ms in the median, on the shared disk. The spare rates were often 40 to 120 MB/s, and the sources reached 118 MB/s for only 3 s.
+At the mean of 53 to 64 MB/s, 16 GB would have two copies for 115 to 132 s. Requests timed out during the copy in bbda1998's run and in one of the two now; the cause was not found. In the six-source run, read p99 was 84 ms during the copy, against 3.7 for bbda1998, which was not investigated. Separate disks have not been measured.
+
+**Scaling down by 50 failed**, with or without the new sizes: half of the slots were not copied after 73 to 113 s. A WAL write takes a page at any scale, so reading the WAL then costs the sources 50 times too much, and a slot of the full size gets no response within the 2 s that mark it as slow.
+At the full rate, a learner's first search of the WAL should take about a second.
+
 A delay of 10 s would gain 20 s more, but most restarts of a pod would then move slots away and back. With 30 s, a reboot of 90 s does that to what a minute copies.
 
 ## A nearly full disk
