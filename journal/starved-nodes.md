@@ -1,45 +1,71 @@
 # Moving load off a starved compute node
 
-**Problem.** In the [run with 2 TB](full-size.md), a few machines had 25 to 59% of their CPU time stolen, and made 2 to 7% of all requests late. The rules that move load off
-a saturated node had run only on mocks.
+**Problem.** In the [run with 2 TB](full-size.md), a few machines had 25 to 59% of their CPU time stolen, and made 2 to 7% of all requests late. The target: if one of 12 nodes loses half of its CPU time,
+under 1% of all requests are late after 10 s, with at most two rounds of moves in 10 minutes. [controller.md](../docs/controller.md#late-nodes) has the rule.
 
-## On real processes
+## The first design: a factor on slot weights
 
-Six compute nodes of one event loop served `game` at 60,000 operations per second with a timeout of 250 ms. One shared its core with three busy loops, and completed about half of its requests.
-Each row is one run of a release build on ten cores.
+A node that was saturated, or had four times the median queue delay, got a growing factor on its slots' weights, and the balancer did the rest. With one of six nodes beside three busy loops:
 
 | Build | First move after | Failed requests per second |
 |---|---|---|
-| bbda1998 | 132 s, to 68% of its share | 7,700 until then, and 2,700 when the run ended after 160 s |
-| Faster growth, no wait for the balancer, and a floor on the request rate | 66 s, to 85% | 6,400, and 2,900 after 90 s |
-| Also the queue delay as a signal | 26 s; 52% after 51 s | 6,700, and **none from 55 s on** |
+| bbda1998 | 132 s, to 68% of its share | 7,700, and 2,700 after 160 s |
+| Faster growth, and a floor on the request rate | 66 s, to 85% | 6,400, and 2,900 after 90 s |
+| Also the queue delay as a signal | 26 s; 52% after 51 s | 6,700, and none from 55 s on |
 
-The status called the cluster healthy throughout, and no node was evacuated or taken over.
+On separate machines it did not help: the starved node stayed under four times the median, and was skipped once it had a failed node's slots. Nodes with partly resident slots were skipped too, because refused fetches
+counted as saturation. Its targets were cold, so it had to be slow. Its last commit is 35b60240, which in the set-up below moved 16% of the slots after 18 s, and left 1.9% of all requests late.
 
-## Causes
+## The signal
 
-| Cause | Change |
+| Option | Verdict |
 |---|---|
-| A starved node completes few operations, so its slots' weight falls. At high load that cancels a factor of two | While a node is late, each of its slots counts with at least the cluster's mean request rate |
-| The factor grew by 1% per second, and the balancer then waited another 60 s | 3% per second, of which the first ten seconds have no effect. The balancer does not wait while a factor grows |
-| *Saturated* means that no round of half a second emptied the queue. With 200 connections, all of them often awaited a commit, and the time of the first move implies that only about a third of its reports said so | Nodes report how long new requests have waited in their sockets |
-| On the separate machines, starved nodes were a third idle, and their packets waited instead | The round trip to the nearest zone is added to that delay. Only mocks have triggered this |
-| Half of a share can still be too much | A node keeps at least a quarter |
+| Commit latency, or the whole request time | Slow replicas and fetches raise it, and follow the slots |
+| Utilization | [Rejected before](handoff-evacuation.md#the-overload-at-60-nodes). A starved node mostly waits |
+| The count of late requests | Not built. While a node is stopped, its clients have no free connection, so it sees one late request on each and many that seem prompt |
+| **The share of the time in which an arrival would be late** | The union of the socket waits above 20 ms. A timer of 10 ms adds the stalls during which all connections await replies, and lease renewals the node's own link |
 
-The first two changes were not measured separately. All scores are divided by their median, because noise that every machine has in turn would otherwise raise all of them to the limit.
+## The move
 
-Commit latency was rejected as the signal, since two slow replicas raise it too, and moving slots does not change their replicas. Utilization was rejected [before](handoff-evacuation.md#the-overload-at-60-nodes).
+The node stays the preferred node of its slots, so no successor changes, and it keeps following them. The only replicated state is a limit on the slots that return to it.
 
-## Evacuations of single nodes
+Late time does not say how much must move: it is 100% for a node that is 5% overloaded. Emptying that node would overload its successors in turn. So the amount follows from the time in which the node is stalled,
+and from its completed operations against the median node's. The planner's model found these wrong guesses:
 
-The same run evacuated and restored single nodes five times. That did not recur here: the lease thread sleeps most of the time, so the scheduler favours it, and the starved node's round trips stayed at 0.2 ms.
-An evacuation needs every round trip of 0.8 s to exceed 15 ms, which a hypervisor or a starved network tunnel can cause. By the code, a node that is slow only under its load then becomes fast, and gets its whole share back after 10 s.
-Those delays now also raise its score, except while it is evacuated, so it should keep a smaller share. That was not tried on such a machine.
+| Guess | Result | Change |
+|---|---|---|
+| The second round halves the estimate | A successor with 1.5 shares could need a third | It moves everything, unless the node is only busy |
+| A remainder under 2% of a share can stay | Six slots stayed, and caused a third round | None stays when everything moves |
+| Count the late nodes in each sample | With three slow nodes of 12, one hiccup of a fourth made a third, and they were still late after 10 s | Only nodes that are late twice in a row count |
+| A target that was late for 1 s of 2 is unfit | A hiccup sent slots to a cold node | 1.5 s |
+
+A node without slots cannot show that it has recovered, since a quota stalls it only under load. A failed return is two rounds, so the steps are 10 minutes apart.
+
+## Results
+
+[performance.md](../docs/performance.md#a-starved-node) has the set-up and the three alternating runs. The limit is about 4 s: less evidence would move slots for a burst. The first slots had moved after 3.4 to 4.9 s.
+The signal and the move were not measured separately, since neither does anything alone. These are single runs with `game`:
+
+| Case | Late after 10 s, % | Rounds | bbda1998 |
+|---|---|---|---|
+| A successor with a failed node's slots | 0.00 | 1 | 2.35% |
+| Three starved nodes, with two event loops each | 0.04 | 2 | |
+| The owner of a large leaderboard | 0.00 | 1 | |
+| 12 minutes at 12,000 operations per second, beside another cluster | 0.58 | At 4 and 101 s. A quarter returned at 701 s | |
+| All 12 nodes starved | 26 | 0 | |
+| Two of three storage nodes paused for half of the time | 12 | 0 | |
+
+**The worse runs.** The machine's load average was 50 to 170 on 32 cores, and all processes shared eight of them.
+
+- Three runs of `population` beside a second cluster had 9.2, 2.2 and 0.0% late after 10 s, against 2.2, 3.6 and 3.3% with bbda1998. The starved node had no slots from 7 s on.
+  The late requests came in bursts of over half of all requests, which some runs of both builds also had before the fault.
+- With the default warm-up, up to 22% were late in the first 10 s, against 2 to 8%. **The guess that the move caused this was wrong.** A run without a starved compute node or a move had the same burst:
+  30 s after their start, the storage nodes compare their slots, which took three to four cores for 3 s. Those runs had 0.0 to 0.9% late after 10 s with a quota. With pauses the worst had 1.35%, and 34% before the fault.
+- One run of about 30, with a profiler attached to the storage nodes, had a takeover. So had one of bbda1998. Their logs were not kept. The silence timeout is unchanged.
 
 ## Limits
 
-- **On separate machines the rule did not help** (b1dbc1ce, six nodes, one run of 25 minutes). One node had 25 to 35% of its CPU time stolen throughout, stayed under four times the median delay, and kept its share.
-  After a crash it had 1.5 times its load, and shed 135 pipelines per second for 3.5 minutes, with a mean request time of 56 ms against 11. The rule skips a node that has other nodes' slots.
-- A cluster with up to three compute nodes moves nothing, since one late node is a third of all.
-- A node with slots that are only partly resident is never counted as late, because its refused fetches look the same. So with memory for a part of the data, nothing moves.
-- Balancing waits while any node is down or evacuated.
+- It has not run on separate machines, or with limited disks. Only the model has delayed a node's link.
+- A cluster of three compute nodes moves nothing, since one late node is a third of all. Neither does a zone whose machines are all starved.
+- A starved node keeps its slots if one of them has more requests than any other node.
+- The two successors carry up to 1.5 shares for at least 10 minutes, also after a starvation of 5 s. The other nodes take none of that unless those become late.
