@@ -78,6 +78,8 @@ Another fifth was the tables' own margin, from which large results already reser
 | HLEN of 4 hashes of 160 MB | 838 | 789 to 808 |
 | 200 MB of followed keys, and their takeover under that load | 782 | Not run |
 
+In a cgroup of 4,096 MiB, a node with full tables peaked at 3,090 MiB under requests of 127 MB, scripts of 44 MB, copies of 100 MB and the loss of its peer. No node of 16 GiB was run.
+
 ## Open
 
 Socket buffers count only in cgroup v2, whose memory controller the test machine lacks. `TCP_NOTSENT_LOWAT` would bound the unsent bytes of each
