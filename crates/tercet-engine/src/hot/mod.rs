@@ -91,12 +91,10 @@ impl<F: FileSystem> Engine<F> {
         Ok(surplus_bytes.saturating_sub(self.shared.config.reserved_bytes) / 2)
     }
 
-    /// Whether the slot has a copy, and that cannot supply a key of the hash prefix `range`.
+    /// Whether no copy can supply a key of the hash prefix `range`.
     pub fn is_uncopied(&self, slot: Slot, range: HashRange) -> bool {
         let (data, prefix) = (self.shared.slots.lock_sections(slot), get_hash_prefix(range.first));
-        data.hot_copy
-            .as_ref()
-            .is_some_and(|copy| copy.select_key(data.sections(), prefix).is_none())
+        data.hot_copy.as_ref().is_none_or(|copy| copy.select_key(data.sections(), prefix).is_none())
     }
 
     pub fn discard_hot_copy(&self, slot: Slot) {

@@ -265,7 +265,7 @@ pub enum ReadItem {
     },
     /// With the list's `size_classes`.
     SizedHotKeys(HotKeyList, Vec<u8>),
-    /// The ascending indexes of the targets that get no other item, because their slot's hot copy lacks them.
+    /// The ascending indexes of the targets that get no other item, because no hot copy has them.
     SkippedTargets(Vec<u32>),
 }
 

@@ -169,7 +169,7 @@ pub(crate) enum Work {
     /// Loads the keys with these hash prefixes, one per destination.
     HotKeys {
         prefixes: Vec<u32>,
-        /// The keys that a slot's hot copy lacks are reported instead.
+        /// The keys that no hot copy has are reported instead.
         skips_uncopied: bool,
     },
     Sweep(Sweep),
@@ -291,6 +291,12 @@ impl<'a, H: Host> Run<'a, H> {
                 if self.load.is_paced() && self.host.get_memory_status().is_nearly_full() =>
             {
                 ReadClass::Maintenance
+            }
+            // Each key costs a read, so those that fetches ask for come first.
+            Priority::OwnedHotKeys
+                if matches!(self.load.work, Work::HotKeys { skips_uncopied: false, .. }) =>
+            {
+                ReadClass::Planned
             }
             Priority::DemandedKey
             | Priority::OwnedKey

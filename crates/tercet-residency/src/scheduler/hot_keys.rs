@@ -143,6 +143,10 @@ impl HotKeyPlanner {
         }
     }
 
+    pub fn has_missing_owned_keys(&self) -> bool {
+        self.missing_slots.first().is_some_and(|key| key.0 == Priority::OwnedHotKeys)
+    }
+
     pub fn get_cutoff(&self, entry: &Entry) -> Cutoff {
         let purpose = self.roles.find_purpose(entry);
         purpose.map_or(Cutoff::NONE, |purpose| self.cutoffs[purpose as usize])
@@ -198,7 +202,8 @@ impl LoadScheduler {
         let mut checks = Vec::new();
         for &slot in slots {
             let Some(entry) = self.entries.get_mut(slot) else { continue };
-            let has_table = entry.goal == Goal::Owned
+            // The listing decides whether a scan comes first.
+            let has_table = entry.goal == Goal::Owned && entry.listing.is_some()
                 || entry.goal.follows_listings() && entry.get_follower().is_some();
             // A check would find the keys of running loads missing, and have them read again.
             let can_check = has_table && entry.hot_keys.loading_count == 0;

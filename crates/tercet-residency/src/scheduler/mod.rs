@@ -538,7 +538,10 @@ impl LoadScheduler {
         if self.poll_due_slots(now) || is_pass {
             self.update_log_streams(now);
         }
-        if is_pass {
+        // All of a claim's hot keys can start loading before the next pass.
+        let may_load_hot_keys =
+            self.scan_policy != ScanPolicy::BeforeHotKeys && self.hot_keys.has_missing_owned_keys();
+        if is_pass || may_load_hot_keys {
             self.scan_policy = self.select_scan_policy(memory);
         }
         self.start_hot_key_loads(now);

@@ -22,9 +22,10 @@ impl LoadScheduler {
                 scanned_bytes += listing.estimated_bytes;
                 let list = &entry.hot_keys.selection.list;
                 let cost = entry.hot_keys.count_missing_keys() as u64 * HotKeyList::BYTES_PER_READ;
+                // Reading only the hot keys of a slot without a copy saves too little to delay its scan.
                 hot_key_cost += match list.is_worth_copying(listing.estimated_bytes, 1.0) {
                     true => cost.min(list.estimate_copy_cost()),
-                    false => cost,
+                    false => cost.max(listing.estimated_bytes),
                 };
             }
         }

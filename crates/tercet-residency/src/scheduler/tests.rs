@@ -330,6 +330,7 @@ fn cold_claim_scans_first_if_that_supplies_its_hot_keys_sooner_and_fits() {
         entry.listing.as_mut().unwrap().estimated_bytes = slot_bytes;
         scheduler.loading_slots.insert(0);
         let memory = MemoryStatus { limit_bytes: 1_000_000_000, used_bytes, ..Default::default() };
+        scheduler.tick_time = Time(u64::MAX);
         let loads = scheduler.start_loads(Time(0), memory);
         let key_loads = loads.iter().filter(|load| matches!(load.work, Work::HotKeys { .. }));
         assert_eq!(key_loads.count(), expected, "{sizes:?}");
