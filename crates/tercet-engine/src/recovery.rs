@@ -77,7 +77,7 @@ pub fn recover<F: FileSystem>(fs: Arc<F>, config: EngineConfig, salt: u64) -> Re
     }
     replay_wal(&shared, &manifest)?;
     load_runs(&shared, &manifest)?;
-    shared.recover_hot_copies(&names);
+    shared.recover_hot_copies(&names)?;
     for group_index in 0..GROUP_COUNT {
         for data in &mut shared.slots.lock_group(group_index).slots {
             data.confirmation = Confirmation::new(data.state.log.last_lsn);

@@ -10,7 +10,7 @@ use tercet_log::message::HotKeyList;
 use super::HotCopy;
 use super::copy::HotEntry;
 use crate::engine::Shared;
-use crate::error::{EngineError, Result};
+use crate::error::{EngineError, IoContext, Result};
 use crate::format::{FileKind, deserialize, serialize};
 use crate::fs::FileSystem;
 use crate::run::{CursorPool, Run, RunWriter, Section, SectionHeader};
@@ -71,8 +71,7 @@ impl StoredCopy {
 }
 
 impl<F: FileSystem> Shared<F> {
-    /// Makes `stored` its slot's copy, unless the slot was reset or has not reached its LSN. That is so
-    /// after a crash between a flush and its manifest. Entries whose file is not in `runs` are omitted.
+    /// Makes `stored` its slot's copy, unless the slot was reset. Entries whose file is not in `runs` are omitted.
     pub(super) fn install_hot_copy(
         &self,
         stored: StoredCopy,
@@ -91,34 +90,40 @@ impl<F: FileSystem> Shared<F> {
             entry.part_index = part_indexes.get(usize::from(index)).copied().flatten();
             entry.part_index.is_some()
         });
-        let SectionHeader { slot, generation, last_lsn, .. } = *stored_index;
+        let SectionHeader { slot, generation, .. } = *stored_index;
         let list = Arc::new(HotKeyList { size_classes, ..list });
         let copy = Arc::new(HotCopy { list, entries, parts, stored_index });
         let mut data = self.slots.lock_sections(slot);
-        if salt == self.wal.salt
-            && data.state.generation == generation
-            && data.sections().last().is_some_and(|section| section.last_lsn >= last_lsn)
-        {
+        if salt == self.wal.salt && data.state.generation == generation {
             data.hot_copy = Some(copy);
         }
     }
 
+    /// Whether the slot has not reached `section`, as after a crash between a flush and its manifest, or
+    /// a rollback of the other files. Its file must go, since another history may reach that LSN later.
+    fn is_ahead(&self, section: &Section<F>) -> bool {
+        let data = self.slots.lock_sections(section.slot);
+        let last_lsn = data.sections().last().map_or(0, |last| last.last_lsn);
+        (section.generation, section.last_lsn) > (data.state.generation, last_lsn)
+    }
+
     /// Installs each slot's newest index. `names` are those of all files, in ascending order.
-    pub(crate) fn recover_hot_copies(&self, names: &[String]) {
+    pub(crate) fn recover_hot_copies(&self, names: &[String]) -> Result<()> {
         let (mut runs, mut indexes) = (BTreeMap::new(), BTreeMap::new());
         for name in names {
             let Some(id) = FileKind::HotCopy.parse_name(name) else { continue };
             self.hot_files.next_id.set(self.hot_files.next_id.get().max(id.saturating_add(1)));
-            match Run::open_file(&*self.fs, FileKind::HotCopy, id, self.counters.clone()) {
-                Ok(run) => {
+            let result = Run::open_file(&*self.fs, FileKind::HotCopy, id, self.counters.clone());
+            match result.ok().filter(|run| !run.get_sections().any(|next| self.is_ahead(&next))) {
+                Some(run) => {
                     let sections = run.get_sections().filter(|next| next.level == INDEX_LEVEL);
                     indexes.extend(sections.map(|section| (section.slot, section)));
                     self.add_hot_file(run.clone());
                     runs.insert(id, run);
                 }
-                Err(error) => {
-                    tracing::debug!(%error, "removing an incomplete file of hot copies");
-                    self.remove_obsolete_file(name);
+                None => {
+                    self.fs.remove(name).context("remove", name)?;
+                    self.fs.sync_directory().sync_context(name)?;
                 }
             }
         }
@@ -130,5 +135,6 @@ impl<F: FileSystem> Shared<F> {
         }
         drop(runs);
         self.remove_unused_hot_files();
+        Ok(())
     }
 }

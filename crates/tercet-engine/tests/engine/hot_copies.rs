@@ -232,6 +232,40 @@ fn copy_of_a_removed_slot_is_not_recovered() {
     read_keys(&Node::open(disk.mount(), create_config()).unwrap(), &list).unwrap();
 }
 
+fn copy_hot_files(source: &SimulatedDisk, target: &SimulatedDisk) {
+    for name in list_hot_files(source) {
+        let file = source.mount().open(&name).unwrap();
+        let length = file.get_length().unwrap() as usize;
+        let bytes = &mut AlignedBuffer::new(length)[..length];
+        file.read_direct(0, bytes).unwrap();
+        target.mount().create(&name).unwrap().write_direct(0, bytes).unwrap();
+    }
+}
+
+#[test]
+fn copy_of_a_lost_history_is_not_recovered_once_its_lsn_is_reached_again() {
+    let [lost_disk, disk] = [0, 1].map(SimulatedDisk::new);
+    let [mut lost_node, _] = [&lost_disk, &disk].map(|disk| {
+        let mut node = create_node(disk);
+        // This slot's copy keeps the shared file in use.
+        node.commit(1, [encode_set("0", b"value")]).unwrap();
+        node.flush();
+        node
+    });
+    write_keys(&mut lost_node, 0..100, 1);
+    let list = list_keys(0..200);
+    let lists = HotKeyLists::from([(0, list.clone()), (1, create_list(1, [0].into_iter()))]);
+    let config = EngineConfig { copies_all_hot_keys: true, ..create_config() };
+    let engine = Node::open(lost_disk.mount(), config).unwrap().engine;
+    engine
+        .update_hot_copies(&engine.plan_hot_copies(&lists).unwrap().batches[0], &mut drop)
+        .unwrap();
+    copy_hot_files(&lost_disk, &disk);
+
+    write_keys(&mut Node::open(disk.mount(), create_config()).unwrap(), 0..100, 2);
+    read_keys(&Node::open(disk.mount(), create_config()).unwrap(), &list).unwrap();
+}
+
 /// A crash can undo a flush after an update has read its sections.
 #[test]
 fn copy_that_is_later_than_the_sections_is_not_recovered() {
@@ -250,13 +284,7 @@ fn copy_that_is_later_than_the_sections_is_not_recovered() {
     nodes.iter_mut().for_each(|node| node.commit(0, [effects.clone()]).unwrap());
     nodes[0].flush();
     update_copies(&nodes[0], &list);
-    for name in list_hot_files(&flushed_disk) {
-        let file = flushed_disk.mount().open(&name).unwrap();
-        let length = file.get_length().unwrap() as usize;
-        let bytes = &mut AlignedBuffer::new(length)[..length];
-        file.read_direct(0, bytes).unwrap();
-        disk.mount().create(&name).unwrap().write_direct(0, bytes).unwrap();
-    }
+    copy_hot_files(&flushed_disk, &disk);
     // This write makes the last commit durable.
     nodes[1].commit(1, []).unwrap();
     read_keys(&Node::open(disk.mount(), create_config()).unwrap(), &list).unwrap();
