@@ -18,4 +18,4 @@
 - **Result:** in the same run, those 18 keys got `TRYAGAIN`, and all were right after `tercet recover-replicas`. It takes a minute, so only the unit tests are kept.
 - **Rejected:** reports that name the replica change. They need a new field in the topology, and miss a learner whose copy was complete and not cancelled.
 - **Tests:** `former_member_that_starts_as_a_member_does_not_vote_even_after_another_restart`, `former_member_votes_at_once_only_if_it_returns_as_a_learner`.
-- **Cost:** a former member that restarts just as its switch completes needs both peers for the next claim. No format changes.
+- **Cost:** a former member that restarted during its switch was stale too, which [caused an outage](returning-member-stale-after-restart.md). No format changes.

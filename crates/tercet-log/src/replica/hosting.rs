@@ -3,7 +3,7 @@
 //! A restarted node cannot tell its disk from a recent copy of it. So each of its slots is
 //! `Unverified` until it has caught up with an owner, and a claimant that counts an unverified
 //! promise needs all three. A slot is `Stale` if a witness or a checksum proves the loss, or if the
-//! node has left it and was no learner just before it became a member again.
+//! node has left it and was no learner just before it became a member again, or when it stopped.
 
 use super::slot::SlotReplica;
 use super::{BootHistory, DiskWrite, ProtocolError, Replica};
@@ -139,9 +139,14 @@ impl Replica {
         state.trust = Trust::Verified;
         match hosting.role {
             ReplicaRole::Member => {
+                let has_stopped_as_learner =
+                    !self.has_topology && state.has_learner_copy(hosting.epoch);
+                // A mark proves the copy, but not a switch. So claims ask each peer that is not down.
+                self.has_matching_mark &= !has_stopped_as_learner;
                 if !self.has_topology && self.boots.is_stale(slot) {
                     state.trust = Trust::Stale;
                 } else if previous_role.is_none()
+                    && !has_stopped_as_learner
                     && state.is_promise_revoked()
                     && (self.has_topology || !self.accepts_data_loss)
                 {

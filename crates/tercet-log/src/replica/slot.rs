@@ -165,6 +165,15 @@ impl SlotReplica {
             && [Incarnation::NONE, Incarnation::DEPARTED].contains(&self.log.promised_incarnation)
     }
 
+    /// Whether a former member's log is a copy that a switch up to `assigned_epoch` can have followed.
+    /// This shows the learner role after a restart, because a cancellation deletes the copy.
+    pub fn has_learner_copy(&self, assigned_epoch: Epoch) -> bool {
+        self.is_promise_revoked()
+            && self.log.promised_incarnation != Incarnation::DEPARTED
+            && self.log.last_lsn > 0
+            && self.log.history.last_epoch() <= assigned_epoch
+    }
+
     /// Records that a learner has reached a member's `commit_lsn`. A switch can follow the report
     /// of that even after the copy is cancelled, so `DEPARTED` must be off the disk before it.
     pub fn complete_initial_copy(&mut self, commit_lsn: Lsn, queue: &mut WriteQueue) {

@@ -398,3 +398,75 @@ fn former_member_votes_at_once_only_if_it_returns_as_a_learner() {
         assert_eq!(harness.replica.get_boot_history().has_stale_slots(), !is_learner);
     }
 }
+
+/// A former member that is a ready learner, with a copy that ends in epoch 2.
+fn build_returning_learner() -> Harness {
+    let (mut harness, _) = Harness::with_records(4);
+    harness.replica.handle_topology(&[], Vec::new(), harness.now);
+    harness.hosting.role = ReplicaRole::Learner;
+    harness.publish_topology(&[]);
+    harness.sync();
+    let request = harness.wait_for_request();
+    harness.receive_records(&request, &[(1, 1), (2, 3)], 1..=6);
+    harness.end_request(&request, ReadItem::LogEnd { slot: SLOT, commit_lsn: 6 });
+    harness.sync();
+    assert_eq!(harness.replica.get_status().ready_learner_slots, [RANGE]);
+    harness
+}
+
+#[test]
+fn former_member_that_misses_its_switch_in_a_restart_is_stale_only_without_its_copy() {
+    // A switch cannot have an epoch before that of the copy.
+    for (is_cancelled, epoch, is_stale) in [(false, 3, false), (true, 3, true), (false, 1, true)] {
+        let mut harness = build_returning_learner();
+        if is_cancelled {
+            harness.replica.handle_topology(&[], Vec::new(), harness.now);
+            harness.sync();
+        }
+        harness.hosting.role = ReplicaRole::Member;
+        (harness.hosting.epoch, harness.hosting.incarnation) = (Epoch(epoch), Incarnation(3));
+        harness.restart(DiskMark::default());
+        let status = harness.replica.get_status();
+        assert_eq!(
+            (status.stale_slot_count, status.unverified_slot_count),
+            (u32::from(is_stale), u32::from(!is_stale)),
+            "is_cancelled: {is_cancelled}, epoch: {epoch}"
+        );
+    }
+}
+
+/// Restarts the node with a matching mark, as a member of epoch 3.
+fn restart_as_member(harness: &mut Harness) {
+    let mut boots = harness.replica.get_boot_history();
+    boots.start_boot(harness.wal_position, DiskMark::default());
+    let recovered = [(SLOT, harness.durable.clone())];
+    harness.replica = Replica::new(NODE, ReplicaLimits::default(), boots, recovered, harness.now);
+    harness.replica.confirm_disk();
+    harness.replica.record_matching_mark();
+    harness.hosting.role = ReplicaRole::Member;
+    (harness.hosting.epoch, harness.hosting.incarnation) = (Epoch(3), Incarnation(3));
+    harness.publish_topology(&[]);
+    harness.advance_ms(1000);
+}
+
+#[test]
+fn former_member_that_restarts_with_its_copy_votes_only_while_a_peer_is_down() {
+    let mut harness = build_returning_learner();
+    restart_as_member(&mut harness);
+    let claimant = harness.connect(&[(3, 1)]);
+    assert_eq!(harness.request_promise(claimant).trust, Trust::Unverified);
+    harness.publish_topology(&PEERS[..1]);
+    assert_eq!(harness.request_promise(claimant).trust, Trust::Verified);
+}
+
+#[test]
+fn known_issue_former_member_votes_as_a_learner_in_a_restored_topology() {
+    let mut harness = build_returning_learner();
+    // No switch has happened: this is the topology from before the departure, with a new epoch.
+    harness.hosting.role = ReplicaRole::Member;
+    (harness.hosting.epoch, harness.hosting.incarnation) = (Epoch(3), Incarnation(3));
+    harness.publish_topology(&[]);
+    let claimant = harness.connect(&[(3, 1)]);
+    let trust = harness.request_promise(claimant).trust;
+    assert_eq!(trust, Trust::Verified, "the known issue is gone: update docs/known-issues.md");
+}

@@ -185,7 +185,11 @@ impl Harness {
                 }
                 DiskWrite::Witness(_) => {}
                 DiskWrite::Log(write) => self.durable.apply(&write),
-                DiskWrite::DropSlots(_) => self.durable = LogState::default(),
+                DiskWrite::DropSlots(_) => {
+                    // The engine keeps the promise.
+                    (self.durable.history, self.durable.last_lsn, self.durable.commit_lsn) =
+                        Default::default();
+                }
                 DiskWrite::InstallSnapshots { snapshots, .. } => {
                     for SnapshotEnd { lsn, history, .. } in snapshots {
                         self.durable.history = history;
