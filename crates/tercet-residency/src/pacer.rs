@@ -51,13 +51,6 @@ pub enum Priority {
     HandoffScan,
 }
 
-impl Priority {
-    /// False if clients wait for the keys. Their misses raise the latencies that would slow the load.
-    fn is_adaptive(self) -> bool {
-        !matches!(self, Self::DemandedKey | Self::OwnedHotKeys)
-    }
-}
-
 /// Latencies since the previous sample, where there were such operations.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LatencySample {
@@ -155,10 +148,8 @@ impl Pacer {
     /// Grants one response, or returns the time after which to ask again.
     pub fn try_grant(&mut self, now: Time, priority: Priority) -> Result<(), Duration> {
         let mut delay = self.limit.compute_delay(now, priority);
-        if priority.is_adaptive() {
-            delay = delay.max(self.background.compute_delay(now, priority));
-        }
         if priority != Priority::DemandedKey {
+            delay = delay.max(self.background.compute_delay(now, priority));
             delay = delay.max(self.background_limit.compute_delay(now, priority));
         }
         if !delay.is_zero() {
@@ -182,10 +173,8 @@ impl Pacer {
 
     fn adjust_buckets(&mut self, now: Time, priority: Priority, added: usize, removed: usize) {
         self.limit.adjust_due_time(now, added, removed);
-        if priority.is_adaptive() {
-            self.background.adjust_due_time(now, added, removed);
-        }
         if priority != Priority::DemandedKey {
+            self.background.adjust_due_time(now, added, removed);
             self.background_limit.adjust_due_time(now, added, removed);
         }
     }
@@ -257,12 +246,6 @@ mod tests {
             }
         }
         rates
-    }
-
-    #[test]
-    fn hot_keys_of_owned_slots_have_only_the_configured_limit() {
-        let [rate] = share_rate(200_000_000, [Priority::OwnedHotKeys]);
-        assert!((190e6..210e6).contains(&rate), "{rate} bytes per second");
     }
 
     #[test]

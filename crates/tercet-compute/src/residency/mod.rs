@@ -68,8 +68,6 @@ const LISTING_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_DEFAULT_THREAD_COUNT: usize = 4;
 /// Two per replica, so that the link stays busy while a stream connects or waits for the disk.
 const MIN_STREAM_COUNT: usize = 6;
-/// Such a stream is short, and spends most of its time on round trips to its replica and that one's peer.
-const HOT_KEY_STREAM_COUNT: usize = 18;
 
 /// A command needs a large key.
 pub(crate) struct KeyDemand {
@@ -162,7 +160,6 @@ impl ResidencyManager {
             max_total_load_rate,
             scheduler_config: SchedulerConfig {
                 stream_count: thread_count.max(MIN_STREAM_COUNT),
-                hot_key_stream_count: HOT_KEY_STREAM_COUNT,
                 bytes_per_scan: BYTES_PER_SCAN,
                 listing_interval: LISTING_INTERVAL,
                 hot_set_percent: config.ownership.hot_set_percent,

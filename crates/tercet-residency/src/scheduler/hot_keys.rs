@@ -231,7 +231,7 @@ impl LoadScheduler {
                 .hot_keys
                 .load_counts
                 .get(&priority)
-                .is_none_or(|&count| count < self.config.hot_key_stream_count)
+                .is_none_or(|&count| count < self.config.stream_count)
                 && let Some((destinations, prefixes)) = self.take_missing_prefixes(priority)
             {
                 let skips_uncopied = priority == Priority::OwnedHotKeys

@@ -52,8 +52,6 @@ const MAX_RANGES_PER_SLOT: u64 = 1024;
 pub struct SchedulerConfig {
     /// The limit on the running paced loads of one priority.
     pub stream_count: usize,
-    /// The same for loads of hot keys.
-    pub hot_key_stream_count: usize,
     pub bytes_per_scan: u64,
     /// How often a successor reads the lists of hot keys, and looks for large keys that no notice
     /// has announced. An owner publishes its lists at most as often.

@@ -8,7 +8,6 @@ use crate::selection::get_size_class;
 pub(crate) fn create_config() -> SchedulerConfig {
     SchedulerConfig {
         stream_count: 2,
-        hot_key_stream_count: 2,
         bytes_per_scan: 1,
         listing_interval: Duration::from_secs(5),
         hot_set_percent: 100,

@@ -242,7 +242,6 @@ impl ComputeProcess {
     fn start_lifecycle(&mut self, context: &mut Context, node: NodeId) {
         let config = SchedulerConfig {
             stream_count: context.choose(&[1, 6]),
-            hot_key_stream_count: 6,
             bytes_per_scan: context.choose(&[4 << 10, 32 << 20]),
             listing_interval: Duration::from_millis(context.choose(&[200, 200, 5000])),
             hot_set_percent: context.choose(&[15, 60, 100]),
