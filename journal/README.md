@@ -156,6 +156,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [Fewer messages and timers between compute and storage nodes](append-pacing.md)
 - [Where the CPU time of an operation goes](request-costs.md)
 - [A loaded event loop polls instead of sleeping](busy-polling.md)
+- [Confirmations and polling that follow the load](load-dependent-pacing.md)
 - [Tail latency of a healthy cluster](latency-healthy.md)
 - [Timing every command family](commands-go-wide.md)
 - [One hot leaderboard](hot-slot.md)
