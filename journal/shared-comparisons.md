@@ -60,5 +60,24 @@ That is the edge of one of the benchmark's 50 ms windows. Recovery was 0.30 to 0
 | 6dea199e with shared comparisons | | | 0.35, 0.35, 0.35 |
 | 0c2781c9 | 1.10, 0.90, 0.30 | 1.35, 0.95, 1.25 | 1.50, 1.60, 1.60, 1.50, 1.75, 1.45 |
 
-The last row is a regression whose cause was not found. Its slots were served after 0.25 to 0.29 s, and 8,000 to 40,000 requests then got `TRYAGAIN`.
+The last row is a regression with [another cause](fixes/hot-key-loads-delay-fetches.md) than the comparisons. Its slots were served after 0.25 to 0.29 s, and 8,000 to 40,000 requests then got `TRYAGAIN`.
 A small cluster on busy cores showed it too, also with `--wait-for-successors`, with a hot set of 14%, and without the shedding for an overloaded slot.
+
+## After the recovery fix
+
+The same method, for bbda1998 and d668eab5, which fixes that regression. Steal was at most 0.1%, no answer was wrong, and no fault had collateral.
+
+| Figure | bbda1998 | d668eab5 |
+|---|---|---|
+| Read p50 | 0.40, 0.38, 0.39 | 0.30, 0.30, 0.33 |
+| Read p99 | 0.88, 0.81, 0.76 | 0.93, 1.01, 1.05 |
+| Write p50 | 2.21, 2.14, 2.14 | 2.02, 2.04, 2.10 |
+| Write p99 | 3.07, 2.94, 2.94 | 4.19, 3.77, 4.32 |
+| CPU, all servers | 64.3, 63.8, 65.0 | 72.2, 74.1, 73.9 |
+| CPU, storage nodes | 21.4, 21.7, 21.1 | 26.2, 26.7, 26.6 |
+| Crash: recovery in s; failed requests | 0.30, 0.30, 0.30; 757, 556, 193 | 0.30, 0.30, 0.30; 521, 574, 688 |
+| Pause: the same | 0.35, 0.30, 0.30; 1,312, 1,234, 614 | 0.30, 0.30, 0.30; 432, 1,421, 1,253 |
+| Silent zone: the same | 0.30, 0.30, 0.35; 384, 1,843, 3,315 | 0.30, 0.35, 0.35; 2,000, 3,926, 4,115 |
+
+Recovery is back within one 50 ms window of the previous release, but a silent zone fails about twice as many requests.
+The healthy p99 figures and the CPU time are higher in every run, and these runs do not show why.
