@@ -65,9 +65,9 @@ A small cluster on busy cores showed it too, also with `--wait-for-successors`, 
 
 ## After the recovery fix
 
-The same method, for bbda1998 and d668eab5, which fixes that regression. Steal was at most 0.1%, no answer was wrong, and no fault had collateral.
+The same method, for bbda1998 and 27174ea9, which fixes that regression. It still loaded a claimant's hot keys without pacing, which d3fd526e reverted. Steal was at most 0.1%, no answer was wrong, and no fault had collateral.
 
-| Figure | bbda1998 | d668eab5 |
+| Figure | bbda1998 | 27174ea9 |
 |---|---|---|
 | Read p50 | 0.40, 0.38, 0.39 | 0.30, 0.30, 0.33 |
 | Read p99 | 0.88, 0.81, 0.76 | 0.93, 1.01, 1.05 |
