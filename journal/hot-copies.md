@@ -52,7 +52,7 @@ Independent testers checked 14.7M replies through 239 faults, and found three bu
 |---|---|---|---|---|
 | `cold-node`; 1/34 | Over 60 three times; 51,168, 30,072, 32,734 | 40.6, 35.7, 25.3; 3,474, 2,473, 2,148 | 0.2, 2.05, 2.8; 0.6, 0.05, 0 | 10 |
 | `cold-zone`; 1/68 | Over 100 three times; 89,066, 60,520, 68,392 | 100, 89, 93; 22,289, 15,033, 15,332 | 56, 18, 18; 3.5, 2.5, 2.6 | 36 |
-| `cold-cluster`; 1/68, two runs | Over 120; 227,119, 228,963 | Over 120; 147,301, 108,814 | | 70 |
+| `cold-cluster`; 1/68 | Over 120 three times; 227,119, 228,963, 230,886 | The same; 147,301, 108,814, 146,068 | | 70 |
 
 Scaling exaggerates the last seconds: one login's seven misses take 250 ms on a volume of 22 IOPS, so 4 to 7% of the windows are late without a fault.
 

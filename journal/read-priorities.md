@@ -108,6 +108,18 @@ What occupies the connections was not found: in one such run, fetches took 3 to 
 
 **Scans keep a sixth of the reads while fetches are refused**, although hot keys have priority. Operations and bytes are separate limits, and one scan read has about 2.6 hot keys of the `population` workload.
 
+**Open: the scans' share of the bytes can prolong the overload that justifies it.** With a partial list, fetches alone would supply the missing keys in about 5 s. But their first refusal gives a scan of a minute 85% of the bytes, so more are refused.
+Recovery in seconds, with development builds on a busy machine:
+
+| `MAX_RELIEF_BYTE_SHARE` | `silent-zone-3000` with `--online-percent 30` and `TERCET_HOT_SET_PERCENT=14` | A second crash, whose scan takes 1.6 s |
+|---|---|---|
+| bbda1998 | 5.05, 5.90, 5.65 | |
+| 0.85, as now | 13.55; on earlier builds 19.25, 58.75, 59.5 | 1.90, 4.85 |
+| 0.85, and fetches do not wait for an unanswered read | 35.15 | |
+| 0.4 | 4.05, 7.60, 10.70 | 5.15, 2.95 |
+
+0.4 fails two tests of a sustained overload, in which only the scan helps, so it was not kept. The claimant knows how long its scan will take, and should choose its class by that.
+
 ## A large key that a command waits for
 
 It was read in the class of a claimed slot, by two replicas. A sorted set of 10M members, 171 MB on disk, after a cold start, with three disks of 10.4 MB/s, on a busy machine:
