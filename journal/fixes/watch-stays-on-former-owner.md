@@ -13,5 +13,5 @@
 - **Second fix.** The digests of watched keys now reach the next owner like [those of writes](../repeated-writes.md). It aborts an unwatched transaction that uses such a key, once for each report.
   The keys that a closing connection watches count too, since redis-rs replaces the one on which it has followed a redirect to an unknown node.
   An unconditional transaction on a key that was watched in the 0.4 s before the move gets that error too.
-- **Not fixed.** A transaction that uses none of its watched keys, or that arrives before the node has seen that close.
+- **Then open,** and [fixed since](watch-of-other-key-lost.md): a transaction that uses none of its watched keys, or that arrives before the node has seen that close.
 - **Tests.** `watches::client_that_always_watches_gets_an_error_if_its_watch_stayed_on_the_former_owner`, `transaction_fails_if_its_client_has_reloaded_the_map_since_watch`.

@@ -65,6 +65,8 @@ pub(crate) struct Request {
     pub expects_valkey_json: bool,
     /// See [`OwnerBehaviour`].
     pub repeats_writes: bool,
+    /// The nodes that have forwarded the commands to the sender. Their failure loses the replies too.
+    pub earlier_senders: Vec<NodeId>,
 }
 
 /// Whether the process that `peer` describes is down or replaced.
@@ -81,6 +83,12 @@ impl Request {
             awaits_loads: self.awaits_loads,
             repeats_writes: self.repeats_writes || !retry_window.is_zero(),
         }
+    }
+
+    /// The nodes that the writes in doubt have passed.
+    pub fn list_senders(&self) -> Vec<NodeId> {
+        let sender = self.guarded_slots.as_ref().map(|entry| entry.0);
+        self.earlier_senders.iter().copied().chain(sender).collect()
     }
 
     pub fn get_outcome_format(&self) -> OutcomeFormat {

@@ -124,6 +124,11 @@ impl Recoveries {
         Some(Handoff { source: NodeId(times.handoff_source.load()), time })
     }
 
+    /// When `slot` last changed its owner, by a takeover or a handoff to this node.
+    pub fn find_move_time(&self, slot: Slot) -> Option<Time> {
+        self.get_takeover_time(slot).max(self.find_handoff(slot).map(|handoff| handoff.time))
+    }
+
     #[inline]
     pub fn follows_silence(&self, slot: Slot) -> bool {
         self.get_times(slot).follows_silence.load()

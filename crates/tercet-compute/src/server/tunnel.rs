@@ -71,12 +71,12 @@ fn is_other_target(node: &Node, target_address: &str) -> bool {
 async fn serve_tunnel(worker: &'static Worker, mut connection: Connection) {
     let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     let mut last_send_time = None;
-    while let Ok(mut request) = accept_request(&mut connection, last_send_time).await {
+    while let Ok(request) = accept_request(&mut connection, last_send_time).await {
         let notices = &worker.node.ownership.recoveries.notices;
-        let sender = request.guarded_slots.take().map(|(sender, slots)| {
-            notices.record_intermediary(sender, slots);
-            sender
-        });
+        let senders = request.list_senders();
+        if let Some((_, slots)) = &request.guarded_slots {
+            senders.iter().for_each(|&id| notices.record_intermediary(id, slots.iter().copied()));
+        }
         let (remote, role) = (request.client_address, EndpointRole::Primary);
         let endpoints = Endpoints { remote, local: remote, file_descriptor: -1, role };
         let mut session = Session::new(worker, endpoints, None, waker.clone());
@@ -84,7 +84,7 @@ async fn serve_tunnel(worker: &'static Worker, mut connection: Connection) {
         let result = execute_commands(&mut session, &request.commands, &mut connection).await;
         if result.is_ok() {
             let requests = session.get_client().undelivered_writes.lock().take_all();
-            sender.inspect(|&sender| notices.record_requests(sender, requests));
+            senders.iter().for_each(|&id| notices.record_requests(id, requests.clone()));
         }
         session.close().await;
         let Ok(send_time) = result else { return };
@@ -221,6 +221,7 @@ mod tests {
                 guarded_slots: None,
                 repeats_writes: false,
                 expects_valkey_json: false,
+                earlier_senders: Vec::new(),
             };
             sender.send(&request).await.unwrap();
             for stall in [20 * PARK_TIMEOUT, PARK_TIMEOUT] {

@@ -349,7 +349,7 @@ impl Session {
         let mut state = self.state.take().expect("no operation is running");
         match decision {
             Decision::Forward(pipeline, length) => {
-                self.pipeline_end.withhold_redirect(
+                self.pipeline_end.withhold_redirect_for_tunnel(
                     &state.pipeline,
                     self.arrival.monotonic,
                     read_time(),
@@ -385,6 +385,7 @@ impl Session {
         );
         state.set_protocol(if request.is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 });
         state.sender_expects_valkey_json = request.expects_valkey_json;
+        state.senders = request.list_senders();
         state.client.outcome_format.store(Some(request.get_outcome_format()));
         state.pipeline.serve_tunnel(request.hop_count, request.get_behaviour());
         self.parser.set_limits(super::get_request_limits(state));

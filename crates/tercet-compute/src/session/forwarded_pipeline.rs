@@ -235,6 +235,7 @@ impl SessionState {
             guarded_slots: Some((self.node.ownership.node_id, written_slots))
                 .filter(|(_, slots)| behaviour.repeats_writes && !slots.is_empty()),
             expects_valkey_json: self.expects_valkey_json(),
+            earlier_senders: self.senders.clone(),
         };
         let connection = &mut tunnel.connection;
         let mut may_execute = !tunnel.is_new;

@@ -1,8 +1,11 @@
 //! Replies to a client that has presumably lost its WATCH, or its connection to a slot's owner.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use tercet_commands::{CommandError, CommandResult, Refusal};
 use tercet_log::Slot;
-use tercet_pipeline::{WatchedKeys, compute_watch_digest};
+use tercet_log::message::RequestDigest;
+use tercet_pipeline::{WatchedKeys, compute_host_watch_digest, compute_watch_digest};
 
 use super::SessionState;
 use crate::config::split_address;
@@ -23,7 +26,8 @@ impl SessionState {
         if self.watches.is_none() {
             *watched_keys = WatchedKeys::default();
         }
-        for digest in keys.iter().map(|key| compute_watch_digest(slot, key)) {
+        let host_digest = compute_host_watch_digest(slot, self.client.endpoints.remote.ip());
+        for digest in keys.iter().map(|key| compute_watch_digest(slot, key)).chain([host_digest]) {
             self.node.ownership.replicator.report_request(digest);
             watched_keys.record_key(digest, self.start_time);
         }
@@ -37,17 +41,39 @@ impl SessionState {
     ) -> CommandResult {
         let (profile, doubts) = (self.client.get_profile(), &self.node.ownership.doubts);
         let service_start = self.node.slots.get_service_start(slot);
-        let mut has_watched_key = false;
+        let host_digest = compute_host_watch_digest(slot, self.client.endpoints.remote.ip());
+        // This precedes the doubts, to which a closing connection moves its watches.
+        let mut has_watched_key = profile.routes_watch_separately
+            && self.has_replaced_watcher(host_digest)
+            && self.refused_watches.record_key(host_digest, service_start);
         if profile.routes_watch_separately && doubts.has_doubts(slot) {
+            let mut check_digest = |digest| {
+                has_watched_key |= doubts.contains(digest, self.arrival.monotonic)
+                    && self.refused_watches.record_key(digest, service_start);
+            };
+            check_digest(host_digest);
             for command in commands {
                 for key in command.spec.get_keys(&command.get_arguments()) {
-                    let digest = compute_watch_digest(slot, key);
-                    has_watched_key |= doubts.contains(digest, self.arrival.monotonic)
-                        && self.refused_watches.record_key(digest, service_start);
+                    check_digest(compute_watch_digest(slot, key));
                 }
             }
         }
         self.watch_history.admit_unwatched_transaction(profile, service_start, has_watched_key)
+    }
+
+    /// Whether a connection that this one may have replaced has a watch with `host_digest`.
+    fn has_replaced_watcher(&self, host_digest: RequestDigest) -> bool {
+        let (history, now) = (self.watch_history, self.arrival.monotonic);
+        let move_time = self.node.ownership.recoveries.find_move_time(host_digest.slot);
+        move_time.is_some_and(|time| {
+            history.may_replace_watcher(time, self.client.creation_time, now)
+                && self.node.clients.collect_all().iter().any(|other| {
+                    other.creation_time > time
+                        && other.id != self.client.id
+                        && other.activity.has_watches.load(Relaxed)
+                        && other.watched_keys.lock().contains(host_digest)
+                })
+        })
     }
 
     /// Call before a command for `slot` becomes an operation, or starts a pipeline with a MOVED.

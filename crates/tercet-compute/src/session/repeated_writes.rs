@@ -159,12 +159,11 @@ impl Session {
         if self.client.activity.has_watches.load(Relaxed)
             && !self.client.find_last_command().is_some_and(is_quit)
         {
-            let mut watched_keys = std::mem::take(&mut *self.client.watched_keys.lock());
-            self.worker
-                .node
-                .ownership
-                .doubts
-                .add_writes(&Vec::from_iter(watched_keys.list_renewals(read_time())));
+            // A transaction must find the watches in one of the two places.
+            let mut watched_keys = self.client.watched_keys.lock();
+            let digests = Vec::from_iter(watched_keys.list_renewals(read_time()));
+            self.worker.node.ownership.doubts.add_writes(&digests);
+            *watched_keys = Default::default();
         }
         if self.client.has_undelivered_writes.load(Relaxed) {
             let (client, now) = (&self.client, read_time());

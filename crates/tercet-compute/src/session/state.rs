@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec, Handler};
-use tercet_log::{Slot, Time};
+use tercet_log::{NodeId, Slot, Time};
 use tercet_pipeline::{
     Outcome, PipelineState, RedirectLoop, RedirectedConnection, RefusedWatches, SlotScope,
     WatchHistory,
@@ -59,6 +59,8 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub protocol: Protocol,
     /// From the profile that the sender of a tunnel has for the client.
     pub(super) sender_expects_valkey_json: bool,
+    /// For a tunnel, the nodes that have forwarded its writes.
+    pub(super) senders: Vec<NodeId>,
     pub reply_mode: ReplyMode,
     /// The setting of CLIENT NO-TOUCH.
     pub is_no_touch: bool,
@@ -139,6 +141,7 @@ impl SessionState {
             is_authenticated: false,
             protocol: Protocol::Resp2,
             sender_expects_valkey_json: false,
+            senders: Vec::new(),
             reply_mode: ReplyMode::On,
             is_no_touch: false,
             transaction: None,

@@ -75,6 +75,8 @@ struct Barrier {
     /// Replies are released then, even if the input has not been dispatched yet.
     release_time: Time,
     withholds_redirect: bool,
+    /// The latest operation is a tunnel, whose wait has a timeout of its own.
+    awaits_tunnel: bool,
     /// The connection has one caller, which awaits its replies.
     needs_full_gap: bool,
     /// The previous turn's input ended inside a request.
@@ -92,6 +94,7 @@ impl Barrier {
     fn await_later_redirects(&mut self, buffers: BufferState, now: Time) {
         let deadline = match buffers.has_partial_request {
             true => buffers.arrival + MAX_BARRIER_DURATION,
+            false if self.awaits_tunnel => self.start + MAX_BARRIER_DURATION,
             // The request that waits may be a blocking command.
             false => self.start + PIPELINE_TIMEOUT,
         };
@@ -143,9 +146,21 @@ impl PipelineEnd {
     pub fn withhold_redirect(&mut self, state: &PipelineState, arrival: Time, now: Time) {
         if state.refusals.must_withhold_redirect {
             let arrival = self.barrier.as_ref().map_or(arrival, |barrier| barrier.last_arrival);
-            self.prolong_barrier(arrival, now).withholds_redirect = true;
+            let barrier = self.prolong_barrier(arrival, now);
+            (barrier.withholds_redirect, barrier.awaits_tunnel) = (true, false);
             self.is_awaited = true;
         }
+    }
+
+    /// Replaces [`Self::withhold_redirect`] if the operation forwards requests.
+    pub fn withhold_redirect_for_tunnel(
+        &mut self,
+        state: &PipelineState,
+        arrival: Time,
+        now: Time,
+    ) {
+        self.withhold_redirect(state, arrival, now);
+        self.barrier.iter_mut().for_each(|barrier| barrier.awaits_tunnel = true);
     }
 
     fn prolong_barrier(&mut self, arrival: Time, now: Time) -> &mut Barrier {
@@ -156,6 +171,7 @@ impl PipelineEnd {
             last_arrival: arrival,
             release_time,
             withholds_redirect: false,
+            awaits_tunnel: false,
             needs_full_gap: false,
             had_partial_request: false,
         };
@@ -176,6 +192,9 @@ impl PipelineEnd {
         let gap = self.drain_time.duration_since(buffers.arrival);
         if let Some((state, host)) = pipeline {
             actions.must_close = self.update_barrier(state, &host, buffers, now);
+            if buffers.has_partial_request && gap >= MAX_SEGMENT_GAP {
+                state.route.postpone_retries(now);
+            }
             if !buffers.has_input && !buffers.is_output_full {
                 state.route.handle_input_dispatched();
                 if self.has_pipeline_ended(state, buffers, now) {

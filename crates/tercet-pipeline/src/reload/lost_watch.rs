@@ -1,10 +1,12 @@
 //! Detects a transaction whose WATCH has presumably stayed on its slot's former owner.
 //!
 //! A library that routes each command separately sends MULTI to EXEC alone after a change of owner.
-//! Two things distinguish that from an unconditional transaction: it uses a key that was watched on the
-//! former owner, or its connection has only had watched ones. A wrong guess costs each connection one error, and its retry executes.
+//! Three things distinguish that from an unconditional transaction: it uses a key that was watched on the
+//! former owner, its host has watched its slot there, or its connection has only had watched ones. A wrong
+//! guess costs each connection one error, and its retry executes.
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use tercet_commands::{CommandResult, make_abort_error};
@@ -25,6 +27,15 @@ pub fn compute_watch_digest(slot: Slot, key: &[u8]) -> RequestDigest {
     RequestDigest { slot, value: value.to_be_bytes() }
 }
 
+/// Stands for any key of `slot` that a connection from `address` watches, since a transaction need not use
+/// its watched keys.
+pub fn compute_host_watch_digest(slot: Slot, address: IpAddr) -> RequestDigest {
+    match address.to_canonical() {
+        IpAddr::V4(address) => compute_watch_digest(slot, &address.to_ipv6_mapped().octets()),
+        IpAddr::V6(address) => compute_watch_digest(slot, &address.octets()),
+    }
+}
+
 pub(crate) fn is_watch_digest(request: &RequestDigest) -> bool {
     request.value[0] >> 6 == 1
 }
@@ -39,6 +50,10 @@ impl WatchedKeys {
             self.0.pop_front();
         }
         self.0.push_back((digest, now));
+    }
+
+    pub fn contains(&self, digest: RequestDigest) -> bool {
+        self.0.iter().any(|entry| entry.0 == digest)
     }
 
     /// Call at the start of each round. Returns the digests that the replicas must get again.
@@ -83,9 +98,17 @@ impl WatchHistory {
         }
     }
 
+    /// Whether this connection may have replaced one that has the transaction's WATCH, and is still open. A
+    /// library that follows a redirect to an unknown node connects twice. The slot came here at `move_time`.
+    pub fn may_replace_watcher(self, move_time: Time, connection_time: Time, now: Time) -> bool {
+        matches!(self, Self::Unknown)
+            && move_time < connection_time
+            && now < move_time + MAX_WATCH_AGE
+    }
+
     /// Call for a write transaction without WATCH, whose slot the node has served since
-    /// `service_start`. Fails unless it may execute. `has_watched_key` says that the former owner has
-    /// reported one of its keys.
+    /// `service_start`. Fails unless it may execute. `has_watched_key` says that another connection
+    /// may have watched for it.
     pub fn admit_unwatched_transaction(
         &mut self,
         profile: &ClientProfile,

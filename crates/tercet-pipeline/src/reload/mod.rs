@@ -6,7 +6,9 @@ mod redirect_loop;
 mod self_redirect;
 
 pub(crate) use self::lost_watch::{MAX_WATCH_AGE, is_watch_digest};
-pub use self::lost_watch::{RefusedWatches, WatchHistory, WatchedKeys, compute_watch_digest};
+pub use self::lost_watch::{
+    RefusedWatches, WatchHistory, WatchedKeys, compute_host_watch_digest, compute_watch_digest,
+};
 pub use self::map_hold::ListedOwners;
 pub use self::redirect_loop::RedirectLoop;
 pub use self::self_redirect::*;

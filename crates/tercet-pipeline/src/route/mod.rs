@@ -105,7 +105,7 @@ impl RouteState {
 
     pub fn record_redirect(&mut self, slot: Slot, now: Time) {
         if now > self.last_redirect_time + RETRY_DURATION {
-            self.retry_deadlines.clear();
+            self.retry_deadlines.retain(|_, deadline| now <= *deadline);
         }
         // A deadline that its own redirects renewed would never pass. The refusal covers a pipeline
         // that spans it.
@@ -113,6 +113,12 @@ impl RouteState {
             self.retry_deadlines.insert(slot, now + RETRY_DURATION);
         }
         self.last_redirect_time = now;
+    }
+
+    /// Call while the input stalls inside a request. Its pipeline has not ended, so no retry has started.
+    pub fn postpone_retries(&mut self, now: Time) {
+        self.retry_deadlines.retain(|_, deadline| now <= *deadline);
+        self.retry_deadlines.values_mut().for_each(|deadline| *deadline = now + RETRY_DURATION);
     }
 
     pub fn handle_input_dispatched(&mut self) {

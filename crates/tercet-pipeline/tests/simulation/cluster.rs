@@ -12,8 +12,8 @@ use tercet_commands::Refusal;
 use tercet_log::message::{REQUEST_ROUND_DURATION, RETAINED_ROUND_COUNT, RequestDigest};
 use tercet_log::{NodeId, Slot, Time};
 use tercet_pipeline::{
-    BACKLOG_DURATION, ConnectionLoss, Handoff, IntermediarySlots, ListedOwners, SlotDoubts,
-    SlotObstacle,
+    BACKLOG_DURATION, ClaimedRequests, ConnectionLoss, Handoff, IntermediarySlots, ListedOwners,
+    SlotDoubts, SlotObstacle,
 };
 
 use crate::library::RetryRule;
@@ -375,6 +375,11 @@ impl Cluster {
         matches!(self.find_node_fault(node), Some(NodeFault::Paused { .. }))
     }
 
+    /// A tunnel to such a node is silent, and does not fail yet.
+    pub fn is_pause_undetected(&self, node: NodeIndex) -> bool {
+        matches!(self.find_node_fault(node), Some(NodeFault::Paused { start, .. }) if self.now < start + DETECTION_DELAY)
+    }
+
     pub fn has_failed(&self, node: NodeIndex) -> bool {
         self.is_down(node) || self.is_paused(node)
     }
@@ -490,7 +495,7 @@ impl Cluster {
                 end,
                 successor,
             } if now >= end => {
-                for request in slot.take_retained_requests(start) {
+                for request in slot.take_retained_requests(start, now) {
                     slot.doubts.add_write(request, now);
                 }
                 slot.log
@@ -525,7 +530,7 @@ impl Cluster {
                 (self.topology_version, self.topology_time) = (self.topology_version + 1, now);
                 match is_planned {
                     true => {
-                        let requests = self.slots[index].take_retained_requests(now);
+                        let requests = self.slots[index].take_retained_requests(now, now);
                         self.record_undelivered_requests(owner, requests);
                         self.record_intermediary(owner, index as Slot);
                     }
@@ -634,10 +639,16 @@ impl Cluster {
 
 impl SlotState {
     /// For a claim. The former owner has started its last round at `time`.
-    fn take_retained_requests(&mut self, time: Time) -> Vec<RequestDigest> {
+    fn take_retained_requests(&mut self, time: Time, now: Time) -> Vec<RequestDigest> {
         let duration = REQUEST_ROUND_DURATION * (RETAINED_ROUND_COUNT - 1) as u32;
         let requests = std::mem::take(&mut self.reported_requests).into_iter();
-        requests.filter(|entry| entry.1 + duration >= time).map(|entry| entry.0).collect()
+        let requests = Vec::from_iter(
+            requests.filter(|entry| entry.1 + duration >= time).map(|entry| entry.0),
+        );
+        let mut claim = ClaimedRequests::default();
+        (0..2).for_each(|replica| claim.add_answer(NodeId(replica), &requests, &[], true));
+        // Only incomplete answers need the slot.
+        claim.finish_claim(0, &mut self.doubts, now)
     }
 
     fn resolve_commits(&mut self, now: Time) {

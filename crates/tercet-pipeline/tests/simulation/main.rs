@@ -199,7 +199,10 @@ fn long_gap_reorders_no_pipeline_in_one_handoff() {
     let slow_node_redis = Library { rule: RetryRule::RedirectsAndReads, ..NODE_REDIS };
     for library in [IOREDIS, JEDIS, slow_node_redis, REDIS_PY] {
         let scenario = make_single_fault_scenario(library, Pipelines, &[Handoff]);
-        Scenario { max_gap_ms: 300, publishes: false, ..scenario }.assert_no_violation();
+        let scenario = Scenario { max_gap_ms: 300, publishes: false, ..scenario };
+        scenario.assert_no_violation();
+        // The input stalls inside a request for over a second.
+        scenario.assert_no_violation_in(314..315);
     }
 }
 
@@ -351,20 +354,30 @@ fn write_to_a_silent_node_is_not_repeated_after_a_timeout() {
 
 /// The slot moves again while the write is forwarded, and one of the two forwarding nodes fails.
 #[test]
-fn known_issue_write_through_two_tunnels_is_repeated() {
-    for (library, faults, seed) in [(UNKNOWN, CRASHES, 722), (REDIS_RB_4, PAUSES, 1756)] {
-        let violation = Scenario::new(library, faults).expect_violation_in(seed..seed + 1);
-        assert!(matches!(violation, Violation::Repeated(_)), "{violation:?}");
-    }
+fn write_through_two_tunnels_is_not_repeated() {
+    Scenario::new(REDIS_RB_4, PAUSES).assert_no_violation_in(1756..1757);
+    Scenario::new(UNKNOWN, CRASHES).assert_safeguard_is_needed(Safeguard::EarlierSenders, 722);
+}
+
+/// A read waits in a paused node, and the client then loads the new map.
+#[test]
+fn transaction_does_not_execute_without_its_watch_on_a_paused_node() {
+    let faults = &[Handoff, Takeover, StorageOutage, Crash, Pause, Stop];
+    make_single_fault_scenario(GLIDE, Watches, faults)
+        .assert_safeguard_is_needed(Safeguard::MovedWatches, 2788);
+}
+
+/// The next request is for a crashed node. A retry of the read before its reply would be refused again.
+#[test]
+fn self_redirect_is_withheld_while_a_tunnel_awaits_a_takeover() {
+    Scenario::new(LETTUCE_6, RESTARTS).assert_no_violation_in(1974..1975);
 }
 
 /// The library follows each redirect at once, and a second one puts a request behind a later one.
 #[test]
 fn known_issue_slot_that_returns_reorders_redirected_requests() {
-    for (library, faults, seed) in [(UNNAMED_IOREDIS, CRASHES, 461), (LETTUCE_6, RESTARTS, 1974)] {
-        let violation = Scenario::new(library, faults).expect_violation_in(seed..seed + 1);
-        assert!(matches!(violation, Violation::Reordered(_)), "{violation:?}");
-    }
+    let violation = Scenario::new(UNNAMED_IOREDIS, CRASHES).expect_violation_in(461..462);
+    assert!(matches!(violation, Violation::Reordered(_)), "{violation:?}");
 }
 
 /// A stale map is the presumed cause of GLIDE's reordered pipelines after two of three nodes have crashed.

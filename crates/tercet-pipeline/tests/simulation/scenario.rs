@@ -45,6 +45,8 @@ pub enum Safeguard {
     ScatterReports,
     Intermediaries,
     MapHold,
+    EarlierSenders,
+    MovedWatches,
 }
 
 #[derive(Clone, Copy)]
@@ -196,6 +198,13 @@ impl Scenario {
             panic!("{}, seed {seed}: {violation:?}", self.describe());
         }
         coverage
+    }
+
+    /// For a `safeguard` that few runs need.
+    #[track_caller]
+    pub fn assert_safeguard_is_needed(self, safeguard: Safeguard, seed: u64) {
+        self.assert_no_violation_in(seed..seed + 1);
+        Self { removed_safeguard: Some(safeguard), ..self }.expect_violation_in(seed..seed + 1);
     }
 
     #[track_caller]

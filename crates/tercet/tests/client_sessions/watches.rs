@@ -91,7 +91,10 @@ fn transaction_fails_if_its_client_has_reloaded_the_map_since_watch() {
     drain_owner(&cluster, "k");
     cluster.connect().call_until_success(["SET", "k", "new"]);
     let mut new_connection = connect();
-    new_connection.assert_replies("MULTI\nSET {k}other 1\nEXEC", "+OK | +QUEUED | [+OK]");
+    for expected in ["-EXECABORT...", "[+OK]"] {
+        let replies = format!("+OK | +QUEUED | {expected}");
+        new_connection.assert_replies("MULTI\nSET {k}other 1\nEXEC", &replies);
+    }
     new_connection.assert_replies("MULTI\nSET k 1\nEXEC", "+OK | +QUEUED | -EXECABORT...");
     new_connection
         .assert_replies("WATCH k\nMULTI\nSET k 1 GET\nEXEC", "+OK | +OK | +QUEUED | ['new']");
@@ -123,6 +126,19 @@ fn transaction_fails_if_its_watch_was_on_a_closed_connection() {
     tercet_testkit::wait_until("the connection is closed", tercet_testkit::DEFAULT_TIMEOUT, || {
         !new_connection.call("CLIENT LIST").as_str().unwrap().contains("name=replaced")
     });
+    new_connection.assert_replies("MULTI\nINCR k\nEXEC", "+OK | +QUEUED | -UNKNOWNOUTCOME...");
+    new_connection.assert_replies("MULTI\nINCR k\nEXEC", "+OK | +QUEUED | [1]");
+}
+
+/// The transaction can also arrive before the close of that connection.
+#[test]
+fn transaction_fails_after_a_move_if_its_watch_is_on_another_new_connection() {
+    let cluster = Cluster::start();
+    drain_owner(&cluster, "k");
+    let [mut old_connection, mut new_connection] =
+        [(); 2].map(|()| Client::connect_to_owner(&cluster, "k").set_library("redis-rs", "1.8.0"));
+    old_connection.assert_replies("WATCH k", "+OK");
+    cluster.connect().call_until_success(["SET", "k", "0"]);
     new_connection.assert_replies("MULTI\nINCR k\nEXEC", "+OK | +QUEUED | -UNKNOWNOUTCOME...");
     new_connection.assert_replies("MULTI\nINCR k\nEXEC", "+OK | +QUEUED | [1]");
 }

@@ -25,8 +25,6 @@ pub fn find_limits(
         (Reordered, _) => {
             event == StorageOutage && case.usage == Usage::Idle && is_any(&["ioredis"])
         }
-        // The transaction takes another connection to the owner than its WATCH.
-        (Unguarded, Watch) => is_move && is_any(&["redis-rs"]),
         _ => false,
     };
     // One pipeline's length. A client whose retries are all executed reorders dozens of writes.

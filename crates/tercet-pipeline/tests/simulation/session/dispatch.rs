@@ -7,12 +7,12 @@ use tercet_commands::{CommandError, CommandResult};
 use tercet_log::{Slot, Time};
 use tercet_pipeline::{
     Host, Outcome, PARK_TIMEOUT, Refusal, RefusedRequest, Route, SlotObstacle, SlotScope, SlotWait,
-    defers_refusal, make_retry_window_error,
+    compute_host_watch_digest, defers_refusal, make_retry_window_error,
 };
 
 use super::replies::has_written;
-use super::{Operation, Session};
-use crate::cluster::{Cluster, Commit, SlotVersion};
+use super::{CLIENT_ADDRESS, Operation, Session};
+use crate::cluster::{Cluster, Commit, SlotState, SlotVersion};
 use crate::request::{Command, Output, Reply, Request, View, find_spec};
 use crate::scenario::Safeguard;
 
@@ -353,11 +353,14 @@ impl Session {
             return Ok((Reply::Null, None));
         }
         if request.is_transaction() && watches.is_empty() {
-            let service_start = cluster.get_slot(slot).service_start;
+            let SlotState { service_start, ref doubts, .. } = *cluster.get_slot(slot);
+            let digest = compute_host_watch_digest(slot, CLIENT_ADDRESS);
+            let has_watched_key = doubts.contains(digest, *arrival)
+                && self.refused_watches.record_key(digest, service_start);
             self.watch_history.admit_unwatched_transaction(
                 host.get_profile(),
                 service_start,
-                false,
+                has_watched_key,
             )?;
         }
         if request.command == Command::WatchedTransaction && !watches.contains_key(&slot) {

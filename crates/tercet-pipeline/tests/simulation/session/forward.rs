@@ -57,13 +57,17 @@ impl Session {
         let requests = VecDeque::from_iter([request].into_iter().chain(later_requests));
         drop(may_join);
         self.pipeline.record_forwarding(&host, slot, request.is_transaction(), now);
-        self.pipeline_end.withhold_redirect(&self.pipeline, self.arrival, now);
+        self.pipeline_end.withhold_redirect_for_tunnel(&self.pipeline, self.arrival, now);
         cluster.record_forwarding(node);
+        let earlier_senders =
+            self.senders.iter().filter(|_| self.applies(Safeguard::EarlierSenders));
+        let senders = Vec::from_iter(earlier_senders.copied().chain([node]));
         for write in requests.iter().filter(|request| request.is_write()) {
-            cluster.record_intermediary(node, write.slot);
+            senders.iter().for_each(|&sender| cluster.record_intermediary(sender, write.slot));
         }
         let profile = *ClientIdentity::default().find_profile();
         let mut owner = Box::new(Self::new(Scenario { profile, ..self.scenario }, owner, now));
+        owner.senders = senders;
         let behaviour = self.pipeline.get_owner_behaviour(host.get_profile());
         owner.pipeline.serve_tunnel(self.pipeline.get_hop_count() + 1, behaviour);
         self.operation = Some(Operation::Forward(Tunnel {
@@ -90,7 +94,9 @@ impl Session {
     ) -> Option<Tunnel> {
         let owner = tunnel.owner.connection.node;
         tunnel.has_failed |= cluster.has_failed(owner);
-        if tunnel.has_failed {
+        if cluster.is_pause_undetected(owner) {
+            return Some(tunnel);
+        } else if tunnel.has_failed {
             return self.await_takeover(cluster, tunnel);
         }
         for output in tunnel.owner.run_turn(cluster, &std::mem::take(&mut tunnel.unsent_requests)) {
@@ -102,10 +108,10 @@ impl Session {
             self.append_reply(cluster, request, reply);
         }
         // The owner's session does not outlive a failure of this node here.
-        cluster.record_undelivered_requests(
-            self.connection.node,
-            tunnel.owner.undelivered_writes.take_all(),
-        );
+        let requests = tunnel.owner.undelivered_writes.take_all();
+        for &sender in &tunnel.owner.senders {
+            cluster.record_undelivered_requests(sender, requests.clone());
+        }
         Some(tunnel).filter(|tunnel| !tunnel.unanswered_requests.is_empty())
     }
 

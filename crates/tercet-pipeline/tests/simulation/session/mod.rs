@@ -9,11 +9,13 @@ mod shedding;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
 use tercet_log::Time;
 use tercet_pipeline::{
-    PendingReplies, PipelineEnd, PipelineState, UndeliveredWrites, WatchHistory,
+    PendingReplies, PipelineEnd, PipelineState, RefusedWatches, UndeliveredWrites, WatchHistory,
+    compute_host_watch_digest,
 };
 
 use self::dispatch::Wait;
@@ -23,6 +25,8 @@ use self::replies::QueuedOutput;
 use crate::cluster::{Cluster, NodeIndex};
 use crate::request::{Input, Output, Request};
 use crate::scenario::{Safeguard, Scenario};
+
+const CLIENT_ADDRESS: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
 enum Operation {
     Wait(Wait),
@@ -36,7 +40,10 @@ pub struct Session {
     pipeline_end: PipelineEnd,
     pending_replies: PendingReplies,
     watch_history: WatchHistory,
+    refused_watches: RefusedWatches,
     undelivered_writes: UndeliveredWrites,
+    /// For a tunnel, the nodes that have forwarded its requests.
+    senders: Vec<NodeIndex>,
     input: VecDeque<Request>,
     /// The input ends inside a request.
     has_fragment: bool,
@@ -69,7 +76,9 @@ impl Session {
             pipeline_end: PipelineEnd::default(),
             pending_replies: PendingReplies::default(),
             watch_history: WatchHistory::default(),
+            refused_watches: RefusedWatches::default(),
             undelivered_writes: UndeliveredWrites::default(),
+            senders: Vec::new(),
             input: VecDeque::new(),
             has_fragment: false,
             arrival: now,
@@ -98,6 +107,14 @@ impl Session {
         let now = cluster.now;
         if cluster.is_down(self.connection.node) {
             return vec![Output::Close];
+        }
+        if self.connection.profile.routes_watch_separately && self.applies(Safeguard::MovedWatches)
+        {
+            for &slot in self.connection.watches.keys() {
+                if cluster.is_served(self.connection.node, slot) {
+                    cluster.report_request(compute_host_watch_digest(slot, CLIENT_ADDRESS));
+                }
+            }
         }
         let due_times = self.wakeup_times.extract_if(..=now, |_| true);
         let is_woken = due_times.count() > 0 && self.applies(Safeguard::Wakeups);
