@@ -17,6 +17,7 @@ use crate::pacer::Pacer;
 use crate::read::WalIndex;
 use crate::record_file::RecordFiles;
 use crate::recovery::recover;
+use crate::run::BlockCache;
 use crate::slot_table::SlotTable;
 use crate::statistics::{Counters, EngineStatistics, SharedU64};
 use crate::subscriptions::Subscriptions;
@@ -68,6 +69,7 @@ pub(crate) struct Shared<F: FileSystem> {
     pub wal_index: WalIndex,
     pub record_files: RecordFiles,
     pub hot_files: HotFiles<F>,
+    pub block_cache: Arc<BlockCache>,
     /// The input of [`Engine::run_index_step`].
     pub fenced_slots: Mutex<BTreeSet<Slot>>,
     pub is_flush_requested: AtomicBool,
@@ -220,6 +222,7 @@ impl<F: FileSystem> Engine<F> {
             wal_bytes: self.shared.get_wal_bytes(),
             run_bytes: counters.run_bytes.get(),
             hot_copy_bytes: counters.hot_copy_bytes.get(),
+            block_cache_bytes: self.shared.block_cache.get_used_bytes(),
             index_bytes: counters.index_bytes.get(),
             run_file_count: counters.run_file_count.get(),
             appended_bytes_total: counters.appended_bytes.get(),

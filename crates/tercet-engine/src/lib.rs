@@ -49,7 +49,7 @@ pub use confirmation::{ComparedState, UnconfirmedSlot};
 pub use engine::Engine;
 pub use error::{EngineError, Result};
 pub use format::{FORMAT_VERSION, is_engine_file};
-pub use hot::{HotCopyBatch, HotCopyPlan, HotKeyLists};
+pub use hot::{HotCopyBatch, HotCopyPlan, HotKeyCounts, HotKeyLists};
 pub use log_writer::LogWriter;
 pub use pacer::Pacer;
 pub use read::{Fetch, LogFollower, ScanRequest, ScanSnapshot, Scanner};

@@ -60,6 +60,7 @@ pub fn recover<F: FileSystem>(fs: Arc<F>, config: EngineConfig, salt: u64) -> Re
         wal_index: Default::default(),
         record_files: Default::default(),
         hot_files: Default::default(),
+        block_cache: Default::default(),
         fenced_slots: Mutex::default(),
         is_flush_requested: false.into(),
         is_disk_full: false.into(),

@@ -131,6 +131,14 @@ impl<F: FileSystem> SlotData<F> {
         (selection == Selection::Range(key.get_hash_range())).then_some(key)
     }
 
+    /// Whether `selection` is within one hash prefix that the hot copy lacks.
+    pub fn may_copy_later(&self, selection: Selection<'_>) -> bool {
+        let range = selection.key_range();
+        let prefix = get_hash_prefix(range.first);
+        prefix == get_hash_prefix(range.last)
+            && self.hot_copy.as_ref().is_some_and(|copy| copy.find_entry(prefix).is_none())
+    }
+
     #[cfg(test)]
     pub fn get_sections_mut(&mut self) -> &mut Vec<Section<F>> {
         &mut self.sections

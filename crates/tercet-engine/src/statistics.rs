@@ -7,6 +7,7 @@ pub struct EngineStatistics {
     pub wal_bytes: u64,
     pub run_bytes: u64,
     pub hot_copy_bytes: u64,
+    pub block_cache_bytes: u64,
     /// The memory of the runs' directories and indexes.
     pub index_bytes: u64,
     pub run_file_count: u64,

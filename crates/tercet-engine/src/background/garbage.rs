@@ -143,6 +143,6 @@ fn sample_block<F: FileSystem>(
             garbage_bytes += effect.encoded.len();
         }
     };
-    section.run.visit_effects(block, extent.start, &mut Vec::new(), count_effect)?;
+    section.run.visit_effects(block, extent.start, &mut Vec::new(), None, count_effect)?;
     Some(garbage_bytes as f64 / total_bytes.max(1) as f64)
 }

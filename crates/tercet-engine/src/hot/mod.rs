@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 pub(crate) use copy::{HotCopy, HotKey};
 use parking_lot::Mutex;
-pub use planner::{HotCopyBatch, HotCopyPlan};
+pub use planner::{HotCopyBatch, HotCopyPlan, HotKeyCounts};
 #[cfg(test)]
 pub(crate) use stored::StoredCopy;
 use tercet_data::get_hash_prefix;

@@ -17,7 +17,7 @@ use crate::format::{FileKind, compute_checksum};
 use crate::fs::FileSystem;
 use crate::memtable::Memtable;
 use crate::read::{ScanRequest, ScanSnapshot, Scanner, SlotSnapshot, select_newest_sections};
-use crate::run::{RunWriter, Section, SectionHeader};
+use crate::run::{CacheAccess, RunWriter, Section, SectionHeader};
 use crate::selection::Selection;
 
 /// Sizes in blocks. Small keys have files of their own, since they change most and are loaded first.
@@ -173,8 +173,7 @@ impl<F: FileSystem> Engine<F> {
                 }
                 Source::Read(prefix, hot_key) => (prefix, hot_key),
             };
-            let effects =
-                read_key(input, (prefix, hot_key), scanner, MAX_KEY_BLOCK_COUNT * block_bytes)?;
+            let effects = self.read_key(input, (prefix, hot_key), scanner)?;
             let is_small = effects.len() <= MAX_SMALL_KEY_BLOCK_COUNT * block_bytes;
             let writer = if is_small { &mut outputs.small } else { &mut outputs.large };
             let (entry, part) = write_key(input, prefix, &effects, writer)?;
@@ -190,6 +189,42 @@ impl<F: FileSystem> Engine<F> {
         stored.write_section(header, &mut outputs.small);
         outputs.small.write_pending(outputs.pace)?;
         Ok((stored, index))
+    }
+
+    /// Returns the reduced effects of one key with `prefix` in the sections, or none if the key is large.
+    fn read_key(
+        &self,
+        input: &SlotInput<F>,
+        (prefix, hot_key): (u32, Option<HotKey<F>>),
+        scanner: &mut Scanner<F>,
+    ) -> Result<Vec<u8>> {
+        let SectionHeader { slot, generation, last_lsn: lsn, .. } = input.get_header();
+        let snapshot = SlotSnapshot {
+            slot,
+            generation,
+            lsn,
+            is_confirmed: false,
+            history: EpochHistory::default(),
+            memtable: Memtable::new(lsn).create_snapshot(),
+            cache: Some(CacheAccess { cache: self.shared.block_cache.clone(), can_add: false }),
+            sections: if hot_key.is_some() { Vec::new() } else { input.sections.clone() },
+        };
+        let request = ScanRequest {
+            slot,
+            commit_lsn: lsn,
+            min_lsn: lsn,
+            max_lsn: lsn,
+            selection: Selection::Range(get_prefix_range(prefix)),
+            max_key_bytes: Some((MAX_KEY_BLOCK_COUNT * self.shared.config.block_bytes) as u64),
+        };
+        let mut key_effects = Vec::new();
+        scanner.scan_one_key(ScanSnapshot(snapshot, hot_key), request, &mut |item| {
+            if let ReadItem::Effects { effects, .. } = item {
+                key_effects.extend_from_slice(&effects);
+            }
+            ControlFlow::Continue(())
+        })?;
+        Ok(key_effects)
     }
 }
 
@@ -226,39 +261,4 @@ fn write_key<F: FileSystem>(
         digest,
     };
     Ok((entry, Some((writer.id(), writer.section_count()))))
-}
-
-/// Returns the reduced effects of one key with `prefix` in the sections, or none if they exceed `max_bytes`.
-fn read_key<F: FileSystem>(
-    input: &SlotInput<F>,
-    (prefix, hot_key): (u32, Option<HotKey<F>>),
-    scanner: &mut Scanner<F>,
-    max_bytes: usize,
-) -> Result<Vec<u8>> {
-    let SectionHeader { slot, generation, last_lsn: lsn, .. } = input.get_header();
-    let snapshot = SlotSnapshot {
-        slot,
-        generation,
-        lsn,
-        is_confirmed: false,
-        history: EpochHistory::default(),
-        memtable: Memtable::new(lsn).create_snapshot(),
-        sections: if hot_key.is_some() { Vec::new() } else { input.sections.clone() },
-    };
-    let request = ScanRequest {
-        slot,
-        commit_lsn: lsn,
-        min_lsn: lsn,
-        max_lsn: lsn,
-        selection: Selection::Range(get_prefix_range(prefix)),
-        max_key_bytes: Some(max_bytes as u64),
-    };
-    let mut key_effects = Vec::new();
-    scanner.scan_one_key(ScanSnapshot(snapshot, hot_key), request, &mut |item| {
-        if let ReadItem::Effects { effects, .. } = item {
-            key_effects.extend_from_slice(&effects);
-        }
-        ControlFlow::Continue(())
-    })?;
-    Ok(key_effects)
 }

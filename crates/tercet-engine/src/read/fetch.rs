@@ -17,7 +17,7 @@ use crate::confirmation::find_confirmed_lsn;
 use crate::engine::Engine;
 use crate::fs::{AlignedBuffer, File, FileSystem, PAGE_SIZE};
 use crate::merge::merge_cursors;
-use crate::run::{Cursor, FilterEntry, KeyContent, Section};
+use crate::run::{CacheAccess, Cursor, FilterEntry, KeyContent, Section};
 use crate::selection::Selection;
 use crate::slot::SlotData;
 
@@ -54,6 +54,7 @@ pub struct Fetch<F: FileSystem> {
     lsn: Lsn,
     is_confirmed: bool,
     history: EpochHistory,
+    cache: Option<CacheAccess>,
     unflushed_effects: Vec<u8>,
     /// Newest first, and within a section the members before the key-level effects.
     parts: Parts<F>,
@@ -100,6 +101,7 @@ impl<F: FileSystem> Engine<F> {
             lsn: snapshot.lsn,
             is_confirmed,
             history: snapshot.history,
+            cache: snapshot.cache,
             unflushed_effects,
             parts,
             next_index: 0,
@@ -230,7 +232,8 @@ impl<F: FileSystem> Fetch<F> {
         };
         let result = bytes.and_then(|bytes| {
             section.run.counters.run_read_bytes.add(bytes.len() as u64);
-            section.run.visit_effects(bytes.get(offsets)?, extent.start, scratch, add_effect)
+            let cache = self.cache.as_ref().filter(|cache| cache.covers_extent(extent));
+            section.run.visit_effects(bytes.get(offsets)?, extent.start, scratch, cache, add_effect)
         });
         self.has_failed |= result.is_none() || is_padded;
     }

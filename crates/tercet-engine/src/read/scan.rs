@@ -14,7 +14,7 @@ use crate::hot::HotKey;
 use crate::memtable::MemtableSnapshot;
 use crate::merge::{EffectSink, merge_cursors};
 use crate::pacer::Pacer;
-use crate::run::{Cursor, CursorPool, Section, SlotPlan};
+use crate::run::{CacheAccess, Cursor, CursorPool, Section, SlotPlan};
 use crate::selection::Selection;
 use crate::slot::SlotData;
 
@@ -49,6 +49,7 @@ pub(crate) struct SlotSnapshot<S> {
     pub is_confirmed: bool,
     pub history: EpochHistory,
     pub memtable: MemtableSnapshot,
+    pub cache: Option<CacheAccess>,
     /// The sections, or what the reader needs of them.
     pub sections: S,
 }
@@ -94,6 +95,8 @@ impl<F: FileSystem> Engine<F> {
             is_confirmed: data.confirmation.covers_lsn(lsn),
             history,
             memtable: data.memtable.create_snapshot(),
+            cache: (data.may_copy_later(request.selection))
+                .then(|| CacheAccess { cache: self.shared.block_cache.clone(), can_add: true }),
             sections: select_sections(&data),
         })
     }
@@ -185,7 +188,8 @@ impl<F: FileSystem> Scanner<F> {
             while key.is_none()
                 && let Some(section) = sections.next()
             {
-                let cursor = self.pool.open(section.clone(), selection)?;
+                let cursor =
+                    self.pool.open_cached(section.clone(), selection, snapshot.cache.as_ref())?;
                 key = cursor.head().and_then(|_| copy_key(cursor.effect()));
                 self.pool.release(cursor);
             }
@@ -255,7 +259,8 @@ impl<F: FileSystem> Scanner<F> {
         let mut cursors = vec![Cursor::from_effects(effects, is_complete)?];
         (cursors[0].omitted_keys, cursors[0].is_reduced) = (omitted_keys, !has_padding);
         for section in snapshot.sections.iter().rev().filter(|_| !is_complete) {
-            let cursor = self.pool.open(section.clone(), selection)?;
+            let cursor =
+                self.pool.open_cached(section.clone(), selection, snapshot.cache.as_ref())?;
             let is_replaced = matches!(selection, Selection::Key { .. })
                 && cursor
                     .head()

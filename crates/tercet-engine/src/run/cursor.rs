@@ -5,10 +5,10 @@ use std::collections::VecDeque;
 use tercet_data::effect::{Effect, Opcode};
 use tercet_log::{HashRange, Slot};
 
-use super::block::{HEADER_LENGTH, decode_block};
+use super::block::{HEADER_LENGTH, decode_block, is_block_valid};
 use super::file::{MAX_RETAINED_BYTES, MIN_READAHEAD_BYTES};
 use super::key_plan::KeyPlan;
-use super::{LargeKey, ReadBuffer, Section};
+use super::{CacheAccess, LargeKey, ReadBuffer, Section};
 use crate::config::EngineConfig;
 use crate::error::Result;
 use crate::fs::FileSystem;
@@ -74,6 +74,15 @@ impl CursorPool {
         section: Section<F>,
         selection: Selection<'_>,
     ) -> Result<Cursor<F>> {
+        self.open_cached(section, selection, None)
+    }
+
+    pub fn open_cached<F: FileSystem>(
+        &mut self,
+        section: Section<F>,
+        selection: Selection<'_>,
+        cache: Option<&CacheAccess>,
+    ) -> Result<Cursor<F>> {
         // A run with several sections of one slot has a buffer for each.
         let indexes =
             (0..self.buffers.len()).filter(|&index| self.buffers[index].0 == section.run.id);
@@ -121,6 +130,7 @@ impl CursorPool {
             end_offset: extent.end,
             section: Some(section),
             buffers,
+            cache: cache.filter(|cache| cache.covers_extent(&extent)).cloned(),
             head: None,
             omitted_keys: Vec::new(),
             is_reduced: true,
@@ -167,6 +177,7 @@ pub struct Cursor<F: FileSystem> {
     /// No later block has an effect of the selection.
     end_offset: u64,
     buffers: Buffers,
+    cache: Option<CacheAccess>,
     head: Option<Head>,
     /// For effects in memory: the hash and size of each key that only a placeholder stands for.
     pub omitted_keys: Vec<(u64, u64)>,
@@ -185,6 +196,7 @@ impl<F: FileSystem> Cursor<F> {
             next_block_offset: 0,
             end_offset: 0,
             buffers,
+            cache: None,
             head: None,
             omitted_keys: Vec::new(),
             is_reduced: true,
@@ -311,7 +323,17 @@ impl<F: FileSystem> Cursor<F> {
         let Some(section) = self.section.as_ref().filter(|_| offset < self.end_offset) else {
             return Ok(());
         };
-        let block = section.run.read_block(offset, self.end_offset, &mut self.buffers.direct)?;
+        let (run, cache) = (&section.run, self.cache.as_ref());
+        let cached_block = (cache.and_then(|cache| cache.find_block((run.id, offset))))
+            .filter(|block| is_block_valid(block, run.id, offset));
+        let block = match &cached_block {
+            Some(block) => block,
+            None => {
+                let block = run.read_block(offset, self.end_offset, &mut self.buffers.direct)?;
+                cache.inspect(|cache| cache.add_block((run.id, offset), block));
+                block
+            }
+        };
         if !decode_block(block, &mut self.buffers.block) || self.buffers.block.is_empty() {
             return Err(section.run.create_error(offset, "invalid block contents"));
         }

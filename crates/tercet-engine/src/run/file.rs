@@ -13,7 +13,7 @@ use tercet_log::Slot;
 use super::block::{self, HEADER_LENGTH};
 use super::format_1::{self, PartitionFilters};
 use super::index_block::IndexBlock;
-use super::{BlockHandle, Section, SectionContents, SectionHeader};
+use super::{BlockHandle, CacheAccess, Section, SectionContents, SectionHeader};
 use crate::error::{EngineError, IoContext, Result};
 use crate::format::{
     FORMAT_VERSION, FileKind, check_version, compute_checksum, deserialize, read_u32, read_u64,
@@ -266,6 +266,7 @@ impl<F: FileSystem> Run<F> {
         mut blocks: &[u8],
         mut offset: u64,
         scratch: &mut Vec<u8>,
+        cache: Option<&CacheAccess>,
         mut visit: impl FnMut(Effect<'_>),
     ) -> Option<()> {
         while !blocks.is_empty() {
@@ -273,6 +274,7 @@ impl<F: FileSystem> Run<F> {
                 blocks.split_off(..block::get_block_length(blocks.get(..HEADER_LENGTH)?))?;
             let contents = block::get_contents(self.verify_block(block, offset).ok()?, scratch)?;
             decode_effects(contents).try_for_each(|effect| effect.map(&mut visit)).ok()?;
+            cache.inspect(|cache| cache.add_block((self.id, offset), block));
             offset += block.len() as u64;
         }
         Some(())

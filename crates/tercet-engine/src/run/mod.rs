@@ -4,6 +4,7 @@
 //! footer at the end of the last page. All but the data blocks stay in memory.
 
 pub mod block;
+mod block_cache;
 mod cursor;
 mod file;
 mod filter;
@@ -19,6 +20,7 @@ use std::ops::{Deref, Range};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+pub use block_cache::{BlockCache, CacheAccess};
 pub use cursor::{Cursor, CursorPool, SlotPlan};
 pub use file::{MAX_RETAINED_BYTES, ReadBuffer, Run};
 pub use filter::{FilterEntry, KeyContent};

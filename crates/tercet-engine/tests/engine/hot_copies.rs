@@ -1,7 +1,7 @@
 //! The cost, space and recovery of hot copies. `randomized.rs` compares their contents with the model.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -77,7 +77,7 @@ fn create_node(disk: &SimulatedDisk) -> Node {
     node
 }
 
-fn list_keys(indexes: Range<u64>) -> Arc<HotKeyList> {
+fn list_keys(indexes: impl Iterator<Item = u64>) -> Arc<HotKeyList> {
     create_list(0, indexes.map(|index| HASHER.hash_key(index.to_string().as_bytes())))
 }
 
@@ -155,6 +155,59 @@ fn changing_list_keeps_the_copy_dense_and_rewrites_few_keys() {
     }
     let written_bytes = node.engine.get_statistics().run_written_bytes_total - initial_bytes;
     assert!(written_bytes < 2 * 2300 * VALUE_BYTES, "written_bytes {written_bytes}");
+}
+
+#[test]
+fn files_that_become_sparse_together_are_rewritten_by_several_updates() {
+    let node = create_node(&SimulatedDisk::new(0));
+    (1..=16).for_each(|count| update_copies(&node, &list_keys(0..40 * count)));
+    let list = list_keys((0..640).filter(|index| index % 5 < 2).chain(640..650));
+    for _ in 0..8 {
+        let initial_bytes = node.engine.get_statistics().run_written_bytes_total;
+        update_copies(&node, &list);
+        let written_bytes = node.engine.get_statistics().run_written_bytes_total - initial_bytes;
+        assert!(written_bytes < list.memory_bytes / 3, "written_bytes {written_bytes}");
+        let lists = HotKeyLists::from([(0, list.clone())]);
+        assert_eq!(node.engine.count_hot_keys(&lists).missing_count, 0);
+    }
+    assert!(node.engine.get_statistics().hot_copy_bytes < list.memory_bytes * 3 / 2);
+}
+
+#[test]
+fn batch_copies_the_keys_that_were_listed_after_its_plan() {
+    let node = create_node(&SimulatedDisk::new(0));
+    let [old_lists, lists] =
+        [0..200, 50..250].map(|keys| HotKeyLists::from([(0, list_keys(keys))]));
+    let mut batch = node.engine.plan_hot_copies(&old_lists).unwrap().batches.remove(0);
+    batch.replace_lists(&lists);
+    assert_eq!(node.engine.count_hot_keys(&lists).missing_count, 200);
+    node.engine.update_hot_copies(&batch, &mut drop).unwrap();
+    assert_eq!(node.engine.count_hot_keys(&lists).missing_count, 0);
+}
+
+#[test]
+fn replica_reads_a_new_hot_key_once_for_its_owner_its_successor_and_its_copy() {
+    let node = create_node(&SimulatedDisk::new(0));
+    update_copies(&node, &list_keys(0..200));
+    let read_as_successor = |list: &HotKeyList, pacer| {
+        let mut scanner = node.engine.create_scanner(pacer);
+        for &prefix in &list.hash_prefixes {
+            let request = create_request(0, Selection::Range(get_range(prefix)));
+            let snapshot = scanner.open_snapshot(&request).unwrap();
+            scanner.scan_one_key(snapshot, request, &mut |_| ControlFlow::Continue(())).unwrap();
+        }
+    };
+    for key in (200..210).map(|index| index.to_string()) {
+        collect_fetch(&node.engine, create_request(0, select_key(&key, HashRange::ALL))).unwrap();
+    }
+    read_as_successor(&list_keys(210..220), Pacer::default());
+
+    let pacer = Pacer::from_delay(|byte_count| panic!("unexpected read of {byte_count} bytes"));
+    read_as_successor(&list_keys(200..210), pacer.clone());
+    let (node, list) =
+        (Node { engine: node.engine.with_step_pacer(pacer), ..node }, list_keys(0..220));
+    update_copies(&node, &list);
+    assert!(read_keys(&node, &list).unwrap()[0] <= 20);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tercet_engine::fs::FileSystem;
-use tercet_engine::{HotCopyBatch, HotKeyLists, Result};
+use tercet_engine::{HotCopyBatch, HotKeyCounts, HotKeyLists, Result};
 use tercet_log::message::{HotKeyList, ReadItem, ReadSelection, ReadTarget};
 use tercet_log::{Slot, Time};
 
@@ -20,12 +20,12 @@ const MAX_MISSING_SHARE_DIVISOR: u64 = 20;
 pub(super) struct HotKeyState {
     lists: HotKeyLists,
     update_time: Time,
-    key_counts: [u64; 2],
+    key_counts: HotKeyCounts,
 }
 
 impl HotKeyState {
     pub fn new(lists: HotKeyLists, now: Time) -> Self {
-        Self { lists, update_time: now + UPDATE_INTERVAL, key_counts: [0; 2] }
+        Self { lists, update_time: now + UPDATE_INTERVAL, key_counts: HotKeyCounts::default() }
     }
 }
 
@@ -90,9 +90,9 @@ impl<F: FileSystem> StorageNode<F> {
         let lists = self.hot_keys.lock().lists.clone();
         let plan = self.engine.plan_hot_copies(&lists)?;
         let mut state = self.hot_keys.lock();
-        state.key_counts = [plan.listed_count, plan.missing_count];
+        state.key_counts = plan.counts;
         if now < state.update_time
-            && plan.addable_count <= plan.listed_count / MAX_MISSING_SHARE_DIVISOR
+            && plan.addable_count <= plan.counts.listed_count / MAX_MISSING_SHARE_DIVISOR
         {
             return Ok(Vec::new());
         }
@@ -100,8 +100,19 @@ impl<F: FileSystem> StorageNode<F> {
         Ok(plan.batches)
     }
 
-    /// The keys that the hot copies should have, and those that they lack, as of the last plan.
-    pub fn get_hot_key_counts(&self) -> [u64; 2] {
+    /// Call it just before `batch` runs.
+    pub fn refresh_hot_copy_batch(&self, batch: &mut HotCopyBatch) {
+        batch.replace_lists(&self.hot_keys.lock().lists);
+    }
+
+    /// Keeps the counts current while the batches of a plan run.
+    pub fn recount_hot_keys(&self) {
+        let lists = self.hot_keys.lock().lists.clone();
+        let counts = self.engine.count_hot_keys(&lists);
+        self.hot_keys.lock().key_counts = counts;
+    }
+
+    pub fn get_hot_key_counts(&self) -> HotKeyCounts {
         self.hot_keys.lock().key_counts
     }
 }

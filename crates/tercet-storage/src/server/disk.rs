@@ -37,8 +37,8 @@ pub(super) struct Disk {
     copy_step_turns: FairMutex<()>,
     /// The consecutive checks that found the same operation in flight.
     failed_check_count: AtomicU32,
-    /// By flow, once it has read.
-    bulk_read_bytes: [OnceLock<(Flow, Counter)>; Flow::COUNT],
+    /// By flow, once it has read, the number of its reads and of their bytes.
+    bulk_reads: [OnceLock<(Flow, [Counter; 2])>; Flow::COUNT],
 }
 
 impl Disk {
@@ -55,7 +55,7 @@ impl Disk {
             read_turns: Default::default(),
             copy_step_turns: FairMutex::default(),
             failed_check_count: AtomicU32::new(0),
-            bulk_read_bytes: Default::default(),
+            bulk_reads: Default::default(),
         }
     }
 
@@ -74,8 +74,8 @@ impl Disk {
         self.failed_check_count.load(Ordering::Relaxed) >= BLOCKED_IO_CHECK_COUNT
     }
 
-    pub fn iterate_bulk_read_bytes(&self) -> impl Iterator<Item = &(Flow, Counter)> {
-        self.bulk_read_bytes.iter().filter_map(OnceLock::get)
+    pub fn iterate_bulk_reads(&self) -> impl Iterator<Item = &(Flow, [Counter; 2])> {
+        self.bulk_reads.iter().filter_map(OnceLock::get)
     }
 
     pub fn lock_scheduler(&self) -> MutexGuard<'_, DiskScheduler> {
@@ -116,10 +116,10 @@ impl Disk {
     ) {
         let poll_read = || self.lock_scheduler().poll_read(flow, byte_count, read_clock());
         self.wait_in_turn(&self.read_turns[flow.get_index()], poll_read, should_wait);
-        self.bulk_read_bytes[flow.get_index()]
-            .get_or_init(|| (flow, Counter::default()))
-            .1
-            .inc_by(byte_count as u64);
+        let (_, [reads, bytes]) =
+            self.bulk_reads[flow.get_index()].get_or_init(|| (flow, Default::default()));
+        reads.inc();
+        bytes.inc_by(byte_count as u64);
     }
 
     /// For reads that nothing cancels.

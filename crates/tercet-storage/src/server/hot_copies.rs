@@ -1,5 +1,6 @@
 //! Runs the updates of hot copies.
 
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
@@ -19,14 +20,27 @@ pub(super) fn update_copies(server: &Server) -> Result<()> {
     let batches = server.node.plan_hot_copies(read_clock())?;
     let thread_count = THREAD_COUNT.min(batches.len());
     let batches = Mutex::new(batches.into_iter());
-    let take_batch = || batches.lock().next();
+    let take_batch = || {
+        let mut batch = batches.lock().next()?;
+        server.node.refresh_hot_copy_batch(&mut batch);
+        Some(batch)
+    };
     let update_batches = || {
         let engine = server.node.engine().with_step_pacer(create_pacer(server, Flow::HotCopy));
         let pace = &mut |byte_count| server.disk.pace_transfer(Flow::HotCopy, byte_count);
         std::iter::from_fn(take_batch).try_for_each(|batch| engine.update_hot_copies(&batch, pace))
     };
     thread::scope(|scope| {
-        let threads = Vec::from_iter((0..thread_count).map(|_| scope.spawn(update_batches)));
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a panic aborts"))
+        let (sender, results) = mpsc::channel();
+        for sender in std::iter::repeat_n(sender, thread_count) {
+            scope.spawn(move || sender.send(update_batches()));
+        }
+        loop {
+            match results.recv_timeout(PLAN_INTERVAL) {
+                Ok(result) => result?,
+                Err(RecvTimeoutError::Timeout) => server.node.recount_hot_keys(),
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            }
+        }
     })
 }

@@ -162,7 +162,7 @@ impl Collector for NodeCollector {
             ("merges", "Merges of runs", engine.merge_count),
             ("checkpoints", "Checkpoint steps", engine.checkpoint_count),
         ];
-        let [copyable_count, uncopied_count] = server.node.get_hot_key_counts();
+        let hot_keys = server.node.get_hot_key_counts();
         let unconfirmed_slots = server.node.engine().measure_unconfirmed_slots();
         #[rustfmt::skip]
         let gauges = [
@@ -181,8 +181,9 @@ impl Collector for NodeCollector {
             ("wal_bytes", "Size of the WAL", engine.wal_bytes),
             ("run_bytes", "Size of the run files", engine.run_bytes),
             ("hot_copy_bytes", "Size of the files with copies of hot keys", engine.hot_copy_bytes),
-            ("copyable_hot_keys", "Hot keys that those files should have", copyable_count),
-            ("uncopied_hot_keys", "Those that they lack", uncopied_count),
+            ("copyable_hot_keys", "Hot keys that those files should have", hot_keys.listed_count),
+            ("uncopied_hot_keys", "Those that they lack", hot_keys.missing_count),
+            ("block_cache_bytes", "Memory of the blocks that are kept for those files", engine.block_cache_bytes),
             ("index_bytes", "Memory of the run files' indexes", engine.index_bytes),
             ("removed_bytes", "Space of removed files that is not free yet", server.background.release_queue.get_queued_bytes()),
             ("run_files", "Number of run files", engine.run_file_count),
@@ -202,11 +203,15 @@ impl Collector for NodeCollector {
         for (name, help, value) in gauges {
             encode(name, help, &ConstGauge::<u64>::new(value))?;
         }
-        let help = "Bytes read from the disk other than for fetches, by kind of work";
-        let mut family =
-            encoder.encode_descriptor("bulk_read_bytes", help, None, MetricType::Counter)?;
-        for (flow, counter) in server.disk.iterate_bulk_read_bytes() {
-            counter.encode(family.encode_family(&[("flow", format!("{flow:?}"))])?)?;
+        let families = [
+            ("bulk_reads", "Disk reads other than for fetches, by kind of work"),
+            ("bulk_read_bytes", "The same in bytes"),
+        ];
+        for (index, (name, help)) in families.into_iter().enumerate() {
+            let mut family = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+            for (flow, counters) in server.disk.iterate_bulk_reads() {
+                counters[index].encode(family.encode_family(&[("flow", format!("{flow:?}"))])?)?;
+            }
         }
         Ok(())
     }
