@@ -14,6 +14,7 @@ mod groups;
 mod import_lease;
 mod interim_successors;
 mod late_time;
+mod learner_epochs;
 pub mod message;
 pub mod planner;
 pub mod promotion;

@@ -71,6 +71,13 @@ const MUTATIONS: &[Mutation] = &[
         replacement: "false",
     },
     Mutation {
+        name: "record of a former member's return",
+        scenario: None,
+        path: "tercet-log/src/replica/hosting.rs",
+        original: "was_learner && is_return_recorded",
+        replacement: "was_learner",
+    },
+    Mutation {
         name: "promises restored from the controller",
         scenario: None,
         path: "tercet-log/src/replica/hosting.rs",
@@ -335,7 +342,7 @@ fn run_cargo(workspace: &Path, arguments: &str, last_argument: &str) -> Result<(
 /// Returns an invariant that the random seeds report as violated, and one that the scripts do.
 fn run_simulator(workspace: &Path) -> Result<Vec<String>> {
     let mut findings = Vec::new();
-    for module in ["seeds", "recovery", "replica_reads", "stopped_clocks"] {
+    for module in ["seeds", "recovery", "replica_reads", "returning_members", "stopped_clocks"] {
         let (_, report) =
             run_cargo(workspace, "test -p tercet-sim --test simulation", &format!("{module}::"))?;
         let prefix = VIOLATION_PREFIXES.into_iter().find(|prefix| report.contains(prefix));

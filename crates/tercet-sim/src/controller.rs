@@ -20,7 +20,7 @@ use crate::workload::HASH_SEED;
 
 pub struct ControllerHost {
     config: PlannerConfig,
-    state: ClusterState,
+    pub state: ClusterState,
     planner: Option<Planner>,
     sessions: BTreeMap<Socket, Option<(NodeId, Incarnation)>>,
 }

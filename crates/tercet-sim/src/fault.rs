@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tercet_cluster::{ClientCommand, Command, LeaderCommand, Topology};
+use tercet_cluster::{ClientCommand, ClusterState, Command, LeaderCommand, Topology};
 
 use tercet_log::{NodeId, Slot, SlotRange};
 use tercet_simdisk::DiskImage;
@@ -295,6 +295,32 @@ impl Simulation {
         let (&node, _) = nodes.find(|(_, node)| node.address == host.to_string()).expect("a node");
         let command = build_assignment(topology, slot, node);
         self.controller.apply_commands(&mut self.context, Vec::from_iter(command));
+    }
+
+    pub fn save_controller_state(&self) -> ClusterState {
+        self.controller.state.clone()
+    }
+
+    /// Rolls all controllers back to `state`. Before any node reaches them, each slot gets new epochs,
+    /// until those have passed the lost ones.
+    pub fn restore_controller_state(&mut self, state: ClusterState) {
+        let list_epochs = |topology: &Topology| {
+            let ranges = topology.slots.ranges().iter();
+            Vec::from_iter(
+                ranges.map(|(range, placement)| (*range, placement.assigned_owner.epoch)),
+            )
+        };
+        let lost_epoch = list_epochs(self.topology()).into_iter().map(|(_, epoch)| epoch).max();
+        self.inject_fault(CONTROLLER_HOST, Fault::Kill, Duration::ZERO);
+        self.controller.state = state;
+        while let epochs = list_epochs(self.topology())
+            && epochs.iter().any(|&(_, epoch)| Some(epoch) <= lost_epoch)
+        {
+            let command = Command::Client(ClientCommand::RequestEpoch(epochs));
+            self.controller.apply_commands(&mut self.context, vec![command]);
+        }
+        // Their replicas can be stale, as after a rollback of their own.
+        self.storage_hosts.values_mut().for_each(|storage| storage.is_damaged = true);
     }
 
     /// Runs `tercet trust-disks` for each of the host's later processes.

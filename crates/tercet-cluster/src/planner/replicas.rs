@@ -14,7 +14,8 @@ use super::takeover::TakeoverPlanner;
 use super::timers::ConditionTimers;
 use super::unarchived_joins::UnarchivedJoins;
 use super::weights::SlotWeights;
-use crate::{LeaderCommand, Placement, Topology};
+use crate::learner_epochs::LEARNER_EPOCHS_KEY;
+use crate::{Command, LeaderCommand, Placement, Topology};
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(200);
 /// A switch pauses its slots for one fence and one commit, so only this many switch at once.
@@ -118,6 +119,7 @@ impl ReplicaPlanner {
                 self.balance_zones(round);
             }
         }
+        record_learner_epochs(round);
     }
 
     /// Says why slots are not copied to the nodes that should get them.
@@ -266,6 +268,20 @@ fn start_changes(
             let removed = placement.replicas[zone_index];
             round.push_command(LeaderCommand::StartReplicaChange { range, removed, learner });
         }
+    }
+}
+
+/// Records the changes that the round starts, in the same batch.
+fn record_learner_epochs(round: &mut Round) {
+    let starts = Vec::from_iter(round.commands.iter().filter_map(|command| match *command {
+        Command::Leader(LeaderCommand::StartReplicaChange { range, removed, learner }) => {
+            (learner != removed).then_some((range, learner))
+        }
+        _ => None,
+    }));
+    if !starts.is_empty() {
+        let value = round.topology.encode_learner_epochs(&starts);
+        round.set_metadata(LEARNER_EPOCHS_KEY.to_owned(), Some(value));
     }
 }
 

@@ -443,3 +443,27 @@ fn learner_that_has_filled_its_disk_is_retried_with_growing_delays() {
         cluster.get_node_mut(learner).is_disk_full = false;
     }
 }
+
+#[test]
+fn topology_has_the_epoch_of_each_copy_until_its_slots_leave() {
+    let mut cluster = MockCluster::start(3, 4);
+    let nodes = [0, SLOT_COUNT as u16 - 1].map(|slot| cluster.get_placement(slot).replicas[0]);
+    for [source, target] in [nodes, [nodes[1], nodes[0]], nodes] {
+        let old_topology = cluster.get_topology();
+        cluster.set_draining(target, false).unwrap();
+        cluster.set_draining(source, true).unwrap();
+        cluster.run_until(|cluster| cluster.count_slots(target) == SLOT_COUNT);
+        let epochs = cluster.get_topology().list_learner_epochs(target);
+        let moved_ranges = old_topology.slots.ranges().iter();
+        for (range, old) in moved_ranges.filter(|(_, old)| old.replicas[0] == source) {
+            for slot in range.iter() {
+                let &(_, epoch) = epochs.iter().find(|(range, _)| range.contains(slot)).unwrap();
+                let switch_epoch = cluster.get_placement(slot).assigned_owner.epoch;
+                assert!((old.assigned_owner.epoch..switch_epoch).contains(&epoch), "slot {slot}");
+            }
+        }
+    }
+    cluster.wipe_storage_node(cluster.get_placement(0).replicas[1]);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_topology().list_learner_epochs(nodes[0]), []);
+}

@@ -3,7 +3,7 @@
 //! A restarted node cannot tell its disk from a recent copy of it. So each of its slots is
 //! `Unverified` until it has caught up with an owner, and a claimant that counts an unverified
 //! promise needs all three. A slot is `Stale` if a witness or a checksum proves the loss, or if the
-//! node has left it and was no learner just before it became a member again, or when it stopped.
+//! node has left it and is a member again, unless it was a learner and the topology shows that return.
 
 use super::slot::SlotReplica;
 use super::{BootHistory, DiskWrite, ProtocolError, Replica};
@@ -139,18 +139,20 @@ impl Replica {
         state.trust = Trust::Verified;
         match hosting.role {
             ReplicaRole::Member => {
-                let has_stopped_as_learner =
-                    !self.has_topology && state.has_learner_copy(hosting.epoch);
-                // A mark proves the copy, but not a switch. So claims ask each peer that is not down.
-                self.has_matching_mark &= !has_stopped_as_learner;
+                let was_learner = previous_role.is_some()
+                    || (!self.has_topology && state.has_learner_copy(hosting.epoch));
+                let index = self.learner_epochs.partition_point(|(range, _)| range.last < slot);
+                let is_return_recorded =
+                    self.learner_epochs.get(index).is_some_and(|&(range, epoch)| {
+                        range.contains(slot) && epoch >= state.log.promised_epoch
+                    });
                 if !self.has_topology && self.boots.is_stale(slot) {
                     state.trust = Trust::Stale;
-                } else if previous_role.is_none()
-                    && !has_stopped_as_learner
-                    && state.is_promise_revoked()
+                } else if state.is_promise_revoked()
+                    && !(was_learner && is_return_recorded)
                     && (self.has_topology || !self.accepts_data_loss)
                 {
-                    // Unless the node has missed its switch, the controllers have lost its departure.
+                    // The controllers may have lost the node's departure.
                     (state.trust, self.has_unsaved_verdict) = (Trust::Stale, true);
                 } else if !self.has_topology && !self.boots.is_first_boot() {
                     state.trust = Trust::Unverified;
@@ -230,6 +232,11 @@ impl Replica {
     /// its disk is kept until they have one, because the controllers may have lost its move to this node.
     pub fn set_unclaimed_ranges(&mut self, ranges: Vec<SlotRange>) {
         self.unclaimed_ranges = ranges;
+    }
+
+    /// `ranges`, in slot order, have the epoch in which the controllers last made this node their learner.
+    pub fn set_learner_epochs(&mut self, ranges: Vec<(SlotRange, Epoch)>) {
+        self.learner_epochs = ranges;
     }
 
     /// `nodes` are those whose disks have been replaced by empty ones.

@@ -44,7 +44,7 @@ use self::slot::{SlotMap, SlotReplica, WriteQueue};
 use self::witness::Witnesses;
 use crate::durable::{LogState, LogWrite, WitnessWrite};
 use crate::message::{ReplicaMessage, SlotProgress, Trust};
-use crate::{DiskMark, NodeId, Slot, SlotRange, Time};
+use crate::{DiskMark, Epoch, NodeId, Slot, SlotRange, Time};
 
 const MAX_RESERVED_ACKNOWLEDGEMENTS: usize = 256;
 
@@ -126,6 +126,8 @@ pub struct Replica {
     lost_nodes: Vec<NodeId>,
     /// See [`Self::set_unclaimed_ranges`].
     unclaimed_ranges: Vec<SlotRange>,
+    /// See [`Self::set_learner_epochs`].
+    learner_epochs: Vec<(SlotRange, Epoch)>,
     has_postponed_removal: bool,
     is_disk_current: bool,
     accepts_data_loss: bool,
@@ -173,6 +175,7 @@ impl Replica {
             down_nodes: Vec::new(),
             lost_nodes: Vec::new(),
             unclaimed_ranges: Vec::new(),
+            learner_epochs: Vec::new(),
             has_postponed_removal: false,
             is_disk_current: false,
             accepts_data_loss: false,

@@ -4,5 +4,6 @@ mod detection;
 mod latency;
 mod recovery;
 mod replica_reads;
+mod returning_members;
 mod seeds;
 mod stopped_clocks;

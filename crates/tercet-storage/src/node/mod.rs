@@ -226,6 +226,7 @@ impl<F: FileSystem> StorageNode<F> {
         self.reader_wal.lock().observe_topology(topology, self.engine.get_wal_position(), now);
         self.unarchived_wal.lock().observe_topology(topology, self.engine.get_wal_position(), now);
         let lost_nodes = topology.storage_nodes.iter().filter(|(_, node)| node.is_superseded);
+        let learner_epochs = topology.list_learner_epochs(self.id);
         let mut replica = self.lock_replica();
         // The driver polls for this verdict.
         if replica.check_boot_count(topology.get_min_boot_count(self.id)).is_err() {
@@ -235,6 +236,7 @@ impl<F: FileSystem> StorageNode<F> {
         let unclaimed =
             topology.slots.ranges().iter().filter(|(_, placement)| !placement.is_claimed());
         replica.set_unclaimed_ranges(unclaimed.map(|&(range, _)| range).collect());
+        replica.set_learner_epochs(learner_epochs);
         replica.set_lost_nodes(lost_nodes.map(|(&id, _)| id).collect());
         replica.handle_topology(&hostings, down_nodes, now);
     }

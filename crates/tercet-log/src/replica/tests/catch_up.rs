@@ -388,6 +388,7 @@ fn former_member_votes_at_once_only_if_it_returns_as_a_learner() {
     for is_learner in [true, false] {
         let (mut harness, _) = Harness::with_records(4);
         harness.replica.handle_topology(&[], Vec::new(), harness.now);
+        harness.learner_epochs = vec![(RANGE, Epoch(1))];
         if is_learner {
             harness.hosting.role = ReplicaRole::Learner;
             harness.publish_topology(&[]);
@@ -403,7 +404,8 @@ fn former_member_votes_at_once_only_if_it_returns_as_a_learner() {
 fn build_returning_learner() -> Harness {
     let (mut harness, _) = Harness::with_records(4);
     harness.replica.handle_topology(&[], Vec::new(), harness.now);
-    harness.hosting.role = ReplicaRole::Learner;
+    (harness.hosting.role, harness.learner_epochs) =
+        (ReplicaRole::Learner, vec![(RANGE, Epoch(2))]);
     harness.publish_topology(&[]);
     harness.sync();
     let request = harness.wait_for_request();
@@ -450,23 +452,30 @@ fn restart_as_member(harness: &mut Harness) {
 }
 
 #[test]
-fn former_member_that_restarts_with_its_copy_votes_only_while_a_peer_is_down() {
-    let mut harness = build_returning_learner();
-    restart_as_member(&mut harness);
-    let claimant = harness.connect(&[(3, 1)]);
-    assert_eq!(harness.request_promise(claimant).trust, Trust::Unverified);
-    harness.publish_topology(&PEERS[..1]);
-    assert_eq!(harness.request_promise(claimant).trust, Trust::Verified);
-}
-
-#[test]
-fn known_issue_former_member_votes_as_a_learner_in_a_restored_topology() {
-    let mut harness = build_returning_learner();
-    // No switch has happened: this is the topology from before the departure, with a new epoch.
-    harness.hosting.role = ReplicaRole::Member;
-    (harness.hosting.epoch, harness.hosting.incarnation) = (Epoch(3), Incarnation(3));
-    harness.publish_topology(&[]);
-    let claimant = harness.connect(&[(3, 1)]);
-    let trust = harness.request_promise(claimant).trust;
-    assert_eq!(trust, Trust::Verified, "the known issue is gone: update docs/known-issues.md");
+fn former_member_with_a_copy_votes_only_if_the_topology_shows_its_return() {
+    let other_range = SlotRange::new(SLOT + 1, SLOT + 1);
+    // Without an entry since its last promise, this is the topology from before its departure.
+    for (learner_epochs, expected) in [
+        (vec![(RANGE, Epoch(1))], Trust::Verified),
+        (vec![(RANGE, Epoch(0))], Trust::Stale),
+        (vec![(other_range, Epoch(2))], Trust::Stale),
+        (Vec::new(), Trust::Stale),
+    ] {
+        for restart_count in 0..3 {
+            let mut harness = build_returning_learner();
+            (harness.hosting.role, harness.learner_epochs) =
+                (ReplicaRole::Member, learner_epochs.clone());
+            (harness.hosting.epoch, harness.hosting.incarnation) = (Epoch(3), Incarnation(3));
+            for _ in 0..restart_count {
+                restart_as_member(&mut harness);
+                harness.sync();
+            }
+            for down_nodes in [&[], &PEERS[..1]] {
+                harness.publish_topology(down_nodes);
+                let claimant = harness.connect(&[(3, 1)]);
+                let trust = harness.request_promise(claimant).trust;
+                assert_eq!(trust, expected, "{learner_epochs:?}, {restart_count} restarts");
+            }
+        }
+    }
 }

@@ -70,6 +70,7 @@ struct Harness {
     witness_log_lsns: Vec<Lsn>,
     wal_position: u64,
     hosting: Hosting,
+    learner_epochs: Vec<(SlotRange, Epoch)>,
     connection_count: u64,
     now: Time,
 }
@@ -91,6 +92,7 @@ impl Harness {
                 epoch: Epoch(0),
                 incarnation: Incarnation(0),
             },
+            learner_epochs: Vec::new(),
             connection_count: 0,
             now: Time(0),
         };
@@ -115,6 +117,7 @@ impl Harness {
 
     fn publish_topology(&mut self, down_nodes: &[NodeId]) {
         let hostings = std::slice::from_ref(&self.hosting);
+        self.replica.set_learner_epochs(self.learner_epochs.clone());
         self.replica.handle_topology(hostings, down_nodes.to_vec(), self.now);
     }
 
