@@ -103,6 +103,29 @@ def check_optional_parts() -> None:
     subprocess.run(command, input=manifests.encode(), check=True, stdout=subprocess.DEVNULL)
 
 
+def check_autoscaled_counts() -> None:
+    """Upgrades and rollbacks keep a count that an autoscaler has set."""
+    run_program("kubectl", "create", "namespace", "autoscaled")
+    for is_server_side, is_enabled_at_first in [("true", True), ("false", True), ("true", False)]:
+        name = f"release-{is_server_side}-{is_enabled_at_first}".lower()
+        flags = ["--namespace=autoscaled", "--no-hooks", f"--server-side={is_server_side}"]
+        unschedulable = [f"--set-string=zones.{zone}.label=absent" for zone in ZONES]
+        upgrade = ["helm", "upgrade", "--install", name, CHART, *flags, *unschedulable]
+        values = ["zones.a.computeCount=2", "compute.autoscaler.enabled=true"]
+        replica_set = ["--namespace=autoscaled", f"replicaset/{name}-compute-a"]
+        get_count = ["kubectl", "get", *replica_set, "--output=jsonpath={.spec.replicas}"]
+        run_program(*upgrade, *format_values(values if is_enabled_at_first else values[:1]))
+        run_program(*upgrade, *format_values(values))
+        assert is_enabled_at_first or run_program(*get_count) == "2"
+        run_program("kubectl", "scale", *replica_set, "--replicas=5")
+        for image in ("second", "third"):
+            run_program(*upgrade, *format_values([*values, f"image={image}"]))
+            assert run_program(*get_count) == "5"
+        run_program("kubectl", "scale", *replica_set, "--replicas=9")
+        run_program("helm", "rollback", name, *flags)
+        assert run_program(*get_count) == "9"
+
+
 class Workload(threading.Thread):
     """Increments counters with redis-py, and checks each result and how long it took."""
 
@@ -208,6 +231,9 @@ def run_scenario(kubelet: Kubelet, credentials: Path) -> None:
     states = get_storage_states(credentials)
     assert states["tercet-storage-c-0"] == "up", states
     assert [states.get(name) for name in kubelet.creating_names] == ["drained", None], states
+
+    start_step("Upgrading and rolling back with the autoscaler")
+    check_autoscaled_counts()
 
 
 def has_failed_storage_pod(kubelet: Kubelet) -> bool:
