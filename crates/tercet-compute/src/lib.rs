@@ -69,7 +69,7 @@ mod statistics;
 mod tracking;
 mod worker;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use prometheus_client::registry::Registry;
 use tercet_controller_client::ControllerClient;
@@ -108,8 +108,20 @@ async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
         network.check_listen_address(address)?;
         config.node.check_reachable(address)?;
     }
-    // Binding first keeps a duplicate process from displacing the one that has the address.
-    let client_listener = ClientListener::bind(&config)?;
+    let mut client_listener = ClientListener::new(&config)?;
+    let started_node = Arc::new(OnceLock::new());
+    let (isolation_sender, is_isolated) = watch::channel(false);
+    let check_readiness = {
+        let started_node = started_node.clone();
+        move || {
+            let node = started_node.get().ok_or("the node has not registered with the controllers");
+            metrics::check_readiness(*node?, *is_isolated.borrow())
+        }
+    };
+    let served_registry = Arc::new(OnceLock::new());
+    let routes = Default::default();
+    monitoring::spawn_server(&config.node, served_registry.clone(), check_readiness, routes)
+        .await?;
     let maintenance_thread = spawn_runtime("maintenance".to_owned())?;
     let (mut bus_listener, bus_address) = bind_bus(&config, &network, &maintenance_thread).await?;
 
@@ -128,22 +140,25 @@ async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
     };
     // A registered node gets slots, so it must not wait for the controllers afterwards.
     let stored_history = controller.read_slot_history(config.node.advertised_address()).await;
-    let follows_crash = (controller.read_topology().await.compute_nodes.values())
+    let topology = controller.read_topology().await;
+    let initial_users = metadata::load_initial_users(network.get_password_path(), &topology)?;
+    let follows_crash = (topology.compute_nodes.values())
         .any(|node| node.address == config.node.advertised_address() && !node.is_draining);
+    // Listening first keeps a duplicate process from displacing the one that has the address.
+    client_listener.listen(&config)?;
     tokio::spawn(replication::track_controller_clocks(network.clone(), controller.clone()));
     let ownership = ownership::start(&config, dependencies, &mut registry).await?;
 
-    let node = Node::create(config, network, controller, ownership, slots, stored_history)?;
+    let node =
+        Node::create(config, network, controller, ownership, slots, stored_history, initial_users)?;
     node.spawn_index_client()?;
     if follows_crash {
         node.record_restart();
     }
     tokio::spawn(drain_on_signal(signal(SignalKind::terminate())?, node));
     metrics::register_collector(node, &mut registry);
-    let (isolation_sender, is_isolated) = watch::channel(false);
-    let check_readiness = move || metrics::check_readiness(node, *is_isolated.borrow());
-    monitoring::spawn_server(&node.config.node, registry, check_readiness, Default::default())
-        .await?;
+    served_registry.get_or_init(|| registry);
+    started_node.get_or_init(|| node);
     tracing::info!(address = node.config.node.listen, "serving clients");
     maintenance_thread.spawn(node.scripts.store_scripts());
     maintenance_thread.spawn(async move {

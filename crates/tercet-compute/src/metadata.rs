@@ -1,6 +1,7 @@
 //! Settings, users and functions, which the controller stores once for the whole cluster.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
@@ -90,7 +91,31 @@ pub(crate) struct Metadata {
     change_times: [ChangeTimes; 3],
 }
 
+/// Reads the password file only while `topology` has no changed default user.
+pub(crate) fn load_initial_users(
+    password_path: Option<&Path>,
+    topology: &Topology,
+) -> anyhow::Result<Users> {
+    let users = Users::with_disabled_default_user();
+    if !Metadata::load(users.clone(), topology)?.users.has_initial_default_user() {
+        return Ok(users);
+    }
+    Ok(Users::new(password_path.map(tercet_net::read_password_file).transpose()?.as_deref()))
+}
+
 impl Metadata {
+    fn load(initial_users: Users, topology: &Topology) -> anyhow::Result<Self> {
+        let initial = Self {
+            generation: 0,
+            settings: Settings::new(Default::default()),
+            users: Arc::new(initial_users),
+            libraries: Arc::default(),
+            revisions: [None; 3],
+            change_times: Default::default(),
+        };
+        Ok(initial.apply_entries(&collect_entries(topology))?.unwrap_or(initial))
+    }
+
     /// Equal on two nodes that have the same settings, users and functions.
     pub fn hash_revisions(&self) -> u64 {
         let revisions = self.revisions.iter().map(|revision| revision.unwrap_or(0));
@@ -146,16 +171,8 @@ pub(crate) struct MetadataCache {
 }
 
 impl MetadataCache {
-    pub fn new(default_password: Option<&str>, topology: &Topology) -> anyhow::Result<Self> {
-        let initial = Metadata {
-            generation: 0,
-            settings: Settings::new(Default::default()),
-            users: Arc::new(Users::new(default_password)),
-            libraries: Arc::default(),
-            revisions: [None; 3],
-            change_times: Default::default(),
-        };
-        let metadata = initial.apply_entries(&collect_entries(topology))?.unwrap_or(initial);
+    pub fn new(initial_users: Users, topology: &Topology) -> anyhow::Result<Self> {
+        let metadata = Metadata::load(initial_users, topology)?;
         Ok(Self {
             standby: Standby::new(topology).into(),
             generation: AtomicU64::new(metadata.generation).into(),

@@ -85,13 +85,12 @@ fn load_tls_connector(authority_path: &Path, identity_path: Option<&Path>) -> Re
 
 impl Connector {
     pub fn new(args: &ClientArgs, network: &Network) -> Result<Self> {
-        Self { password: network.default_password().map(String::from), ..Self::default() }
-            .with_login(args.compute_user.as_deref(), args.compute_password_file.as_deref())?
-            .with_tls(
-                args.compute_tls_authority.as_deref(),
-                args.compute_tls_identity.as_deref(),
-                args.compute_tls_name.as_deref(),
-            )
+        let password_path = args.compute_password_file.as_deref().or(network.get_password_path());
+        Self::default().with_login(args.compute_user.as_deref(), password_path)?.with_tls(
+            args.compute_tls_authority.as_deref(),
+            args.compute_tls_identity.as_deref(),
+            args.compute_tls_name.as_deref(),
+        )
     }
 
     pub fn with_login(mut self, user: Option<&str>, password_path: Option<&Path>) -> Result<Self> {

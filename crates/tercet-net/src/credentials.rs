@@ -21,8 +21,7 @@ type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
 pub(crate) struct Credentials {
     pub tls: WatchedTls,
-    /// As it was at the start of the process.
-    pub password: String,
+    pub password_path: PathBuf,
 }
 
 impl Credentials {
@@ -33,7 +32,7 @@ impl Credentials {
             authority_path: Some(directory.join(AUTHORITY_FILE)),
             is_mutual: true,
         })?;
-        Ok(Self { tls, password: read_password_file(&directory.join(PASSWORD_FILE))? })
+        Ok(Self { tls, password_path: directory.join(PASSWORD_FILE) })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 pub use axum;
 use axum::Router;
@@ -25,19 +25,19 @@ const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0;
 const MAX_CONNECTION_COUNT: usize = 64;
 
 /// Serves the endpoints and `extra_routes` on the current runtime, if `--metrics-listen` is set.
-/// `check_readiness` returns the reason why the node is not ready.
+/// `check_readiness` returns the reason why the node is not ready. There are no metrics until `registry` is set.
 pub async fn spawn_server(
     config: &NodeConfig,
-    registry: Registry,
+    registry: Arc<OnceLock<Registry>>,
     check_readiness: impl Fn() -> Result<(), String> + Clone + Send + Sync + 'static,
     extra_routes: Router,
 ) -> io::Result<()> {
     let Some(address) = &config.metrics_listen else { return Ok(()) };
     let listener = bind_socket(address).await?;
-    let registry = Arc::new(registry);
     let get_metrics = move || async move {
         let mut body = String::new();
-        encode(&mut body, &registry).expect("writing to a string cannot fail");
+        encode(&mut body, registry.get().unwrap_or(&Registry::default()))
+            .expect("writing to a string cannot fail");
         ([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], body)
     };
     let get_readiness = move || async move {

@@ -140,9 +140,9 @@ impl Network {
         Some(self.client_tls.get()?.get_settings().validity)
     }
 
-    /// The initial password of the Redis user `default`, if the cluster has credentials.
-    pub fn default_password(&self) -> Option<&str> {
-        Some(&self.credentials.as_ref()?.password)
+    /// The file with the initial password of the Redis user `default`, if the cluster has credentials.
+    pub fn get_password_path(&self) -> Option<&std::path::Path> {
+        Some(&self.credentials.as_ref()?.password_path)
     }
 
     pub fn check_listen_address(&self, address: &str) -> io::Result<()> {

@@ -69,6 +69,15 @@ impl Users {
         Self::from_default_user(Arc::new(user))
     }
 
+    /// Nobody can log in as the initial default user.
+    pub fn with_disabled_default_user() -> Self {
+        Self::from_default_user(Arc::new(User::new(DEFAULT_USER_NAME)))
+    }
+
+    pub fn has_initial_default_user(&self) -> bool {
+        Arc::ptr_eq(self.get_default(), &self.initial_default_user)
+    }
+
     fn from_default_user(user: Arc<User>) -> Self {
         Self {
             users: [(DEFAULT_USER_NAME.into(), user.clone())].into(),

@@ -120,8 +120,9 @@ impl Node {
         ownership: Arc<Ownership>,
         slots: Arc<Slots>,
         stored_history: Option<bytes::Bytes>,
+        initial_users: crate::acl::Users,
     ) -> anyhow::Result<&'static Self> {
-        let metadata = MetadataCache::new(network.default_password(), &controller.get_topology())?;
+        let metadata = MetadataCache::new(initial_users, &controller.get_topology())?;
         let node: &Self = Box::leak(Box::new(Self {
             // The event loops, the maintenance thread and the bulk loop.
             statistics: Statistics::new(count_event_loops(config.thread_count()) + 2),

@@ -133,25 +133,31 @@ fn bind_socket(address: &str) -> anyhow::Result<std::net::TcpListener> {
 }
 
 impl ClientListener {
-    pub fn bind(config: &ComputeConfig) -> anyhow::Result<Self> {
-        let mut sockets = vec![(bind_socket(&config.node.listen)?, EndpointRole::Primary)];
-        let mut replica_port = None;
-        match config.replica_listen.as_deref().map(bind_socket) {
-            Some(Ok(socket)) => {
-                replica_port = Some(socket.local_addr()?.port());
-                sockets.push((socket, EndpointRole::Replica));
-            }
-            // A copy of another node's command line may have only its other ports changed.
-            Some(Err(error)) => tracing::error!("serving without --replica-listen: {error:#}"),
-            None => {}
-        }
+    /// Checks the address and the TLS files, so that a mistake is reported without a controller.
+    /// The kernel refuses clients until [`Self::listen`].
+    pub fn new(config: &ComputeConfig) -> anyhow::Result<Self> {
+        drop(bind_socket(&config.node.listen)?);
         let tls_paths = config.tls_certificate.clone().zip(config.tls_key.clone());
         let tls = tls_paths.map(|(certificate_path, key_path)| {
             let authority_path = config.tls_client_authority.clone();
             let files = TlsFiles { certificate_path, key_path, authority_path, is_mutual: false };
             WatchedTls::start(files)
         });
-        Ok(Self { sockets, replica_port, tls: tls.transpose()? })
+        Ok(Self { sockets: Vec::new(), replica_port: None, tls: tls.transpose()? })
+    }
+
+    pub fn listen(&mut self, config: &ComputeConfig) -> anyhow::Result<()> {
+        self.sockets.push((bind_socket(&config.node.listen)?, EndpointRole::Primary));
+        match config.replica_listen.as_deref().map(bind_socket) {
+            Some(Ok(socket)) => {
+                self.replica_port = Some(socket.local_addr()?.port());
+                self.sockets.push((socket, EndpointRole::Replica));
+            }
+            // A copy of another node's command line may have only its other ports changed.
+            Some(Err(error)) => tracing::error!("serving without --replica-listen: {error:#}"),
+            None => {}
+        }
+        Ok(())
     }
 
     /// Accepts connections, except that the kernel refuses them while `is_isolated` is true.

@@ -44,6 +44,7 @@ pub async fn spawn_server(controller: &Arc<Controller>, network: Network) -> io:
     }
     let node = controller.node.clone();
     let check_readiness = move || node.check_readiness().map_err(|error| error.to_string());
+    let registry = Arc::new(registry.into());
     tercet_net::monitoring::spawn_server(&controller.config.node, registry, check_readiness, routes)
         .await
 }

@@ -114,7 +114,7 @@ pub(super) async fn spawn_endpoints(
     registry.register_collector(Box::new(NodeCollector(server.clone())));
     monitoring::spawn_server(
         config,
-        registry,
+        Arc::new(registry.into()),
         move || {
             check_readiness(server.get().ok_or("the node has not registered with the controllers")?)
         },

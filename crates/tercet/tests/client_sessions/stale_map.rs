@@ -308,16 +308,22 @@ fn starting_node_without_controllers_accepts_no_client_that_it_does_not_answer()
     cluster.kill_nodes(&cluster.find_nodes(Role::Controller));
     let index = cluster.find_nodes(Role::Compute)[0];
     cluster.restart(index);
-    let (node, mut connection) = (cluster.node(index), None);
-    wait_until("the node listens", DEFAULT_TIMEOUT, || {
-        connection = tercet_testkit::Connection::open(&node.address).ok();
-        connection.is_some() || !node.fetch_path("/health").is_empty()
+    let node = cluster.node(index);
+    wait_until("the node has /health", DEFAULT_TIMEOUT, || {
+        node.fetch_path("/health").ends_with("ok\n")
     });
-    let outcome = connection.map_or(Ok(()), |mut connection| {
-        connection.set_timeout(Duration::from_secs(2));
-        connection.try_call(["PING"]).map(drop).map_err(|error| error.to_string())
+    assert!(node.fetch_path("/ready").ends_with("has not registered with the controllers\n"));
+    let error = std::net::TcpStream::connect(&node.address).unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::ConnectionRefused);
+
+    for index in cluster.find_nodes(Role::Controller) {
+        cluster.restart(index);
+    }
+    wait_until("the node is ready", DEFAULT_TIMEOUT, || {
+        cluster.node(index).fetch_path("/ready").contains("200 OK")
     });
-    tercet_testkit::expect_known_failure(outcome);
+    assert!(cluster.connect().call_until_success(["SET", "k", "1"]).is_ok());
+    assert!(cluster.node(index).fetch_path("/metrics").contains("tercet_compute_"));
 }
 
 /// redis-py and ioredis 5 subscribe again only once after their connection is closed.

@@ -1,4 +1,4 @@
-use tercet_testkit::{Cluster, Connection, Role};
+use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, Role, wait_until};
 
 #[test]
 fn no_secret_is_in_a_log_argv_status_or_metric() {
@@ -50,14 +50,33 @@ fn no_secret_is_in_a_log_argv_status_or_metric() {
 }
 
 #[test]
-fn status_needs_no_password_file() {
+fn password_file_is_needed_only_by_compute_nodes_until_the_default_user_has_changed() {
     let directory = tempfile::tempdir().unwrap();
     let credentials = directory.path().join("credentials");
     tercet_net::create_credentials(&credentials).unwrap();
-    let cluster = Cluster::builder().env("TERCET_CREDENTIALS", credentials.display()).start();
+    let builder = Cluster::builder().compute_nodes(2);
+    let mut cluster = builder.env("TERCET_CREDENTIALS", credentials.display()).start();
+    let old_password = tercet_net::read_password_file(&credentials.join("password")).unwrap();
     std::fs::remove_file(credentials.join("password")).unwrap();
-    let output = cluster.build_command(&["status"]).output().unwrap();
-    let error = String::from_utf8(output.stderr).unwrap();
-    assert!(output.status.success() || error.contains("password"), "{error}");
-    tercet_testkit::expect_known_failure(output.status.success().then_some(()).ok_or(error));
+    cluster.run_command(&["status"]);
+
+    let [running, restarted] = cluster.find_nodes(Role::Compute)[..] else { unreachable!() };
+    cluster.restart(restarted);
+    wait_until("the node names the file", DEFAULT_TIMEOUT, || {
+        cluster.read_log(restarted).contains("password: No such file")
+    });
+
+    let mut connection = Connection::open(&cluster.node(running).address).unwrap();
+    assert!(connection.call(["AUTH", &old_password]).is_ok());
+    assert!(connection.call(["ACL", "SETUSER", "default", "resetpass", ">new"]).is_ok());
+    for index in [cluster.find_nodes(Role::Storage)[0], restarted] {
+        cluster.restart(index);
+        wait_until("the node is ready", DEFAULT_TIMEOUT, || {
+            cluster.node(index).fetch_path("/ready").contains("200 OK")
+        });
+    }
+    let mut connection = Connection::open(&cluster.node(restarted).address).unwrap();
+    assert!(connection.call(["PING"]).as_error().is_some_and(|error| error.starts_with("NOAUTH")));
+    assert!(connection.call(["AUTH", &old_password]).as_error().is_some());
+    assert!(connection.call(["AUTH", "new"]).is_ok());
 }
