@@ -22,6 +22,12 @@ groups:
         annotations:
           summary: "The controllers have lost changes, so no storage node can start before tercet recover-replicas"
           runbook: docs/runbook.md#slots-are-unavailable
+      - alert: TercetCommandCrashedNode
+        expr: tercet_controller_crashing_slots > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A command has crashed a compute node, and its slot is or was quarantined"
+          runbook: docs/runbook.md#a-command-crashes-nodes
       - alert: TercetMovesFrozen
         expr: tercet_controller_moves_frozen == 1
         for: 24h

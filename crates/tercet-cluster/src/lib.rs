@@ -18,6 +18,7 @@ mod learner_epochs;
 pub mod message;
 pub mod planner;
 pub mod promotion;
+mod quarantine;
 mod read_replicas;
 mod reader_position;
 mod reader_progress;
@@ -40,6 +41,7 @@ pub use data_loss::DATA_LOSS_KEY;
 pub use delta::TopologyDelta;
 pub use import_lease::ImportLease;
 pub use late_time::{LATE_DELAY, LateTimeMeter, compute_time_percent};
+pub use quarantine::{QUARANTINE_KEY, QUARANTINE_VERSION, Quarantine};
 pub use read_replicas::{
     MAX_REPLICA_READ_LATENCY, READ_REPLICAS_VERSION, ReadReplica, ReadReplicaListing,
 };

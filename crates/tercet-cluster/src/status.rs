@@ -10,8 +10,8 @@ use tercet_log::{Epoch, NodeId, Slot};
 use tercet_wire::{ClusterVersion, decode_message};
 
 use crate::{
-    CertificateKind, CertificateStatus, KeyLoad, ReadReplica, ReaderPosition, ReplicaSet, SlotLoad,
-    Topology,
+    CertificateKind, CertificateStatus, KeyLoad, Quarantine, ReadReplica, ReaderPosition,
+    ReplicaSet, SlotLoad, Topology,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -80,6 +80,9 @@ pub struct ClusterStatus {
     /// Slots should be copied to another storage node, which lacks room or reaches no peer.
     #[serde(default)]
     pub is_copy_blocked: bool,
+    /// The slots in which a command has lately crashed a compute node.
+    #[serde(default)]
+    pub quarantines: BTreeMap<Slot, Quarantine>,
 }
 
 impl ClusterStatus {

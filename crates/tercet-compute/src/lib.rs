@@ -46,6 +46,7 @@ pub mod overcommit;
 mod owned_command;
 mod ownership;
 mod pubsub;
+mod quarantine;
 mod read_indexes;
 mod replica_endpoint;
 pub mod replication;
@@ -127,6 +128,7 @@ async fn run_node(mut config: ComputeConfig) -> anyhow::Result<()> {
 
     let controller =
         ControllerClient::spawn(network.clone(), config.node.network.controllers.clone());
+    quarantine::spawn_tasks(controller.clone())?;
     let slots = Arc::new(Slots::start()?);
     let event_loops = Arc::new(EventLoops::start(config.thread_count())?);
     bus_listener.set_runtime(Service::ReadIndex, event_loops.get_link_runtime().clone());

@@ -21,7 +21,9 @@ pub fn add_diagnosis<'a>(
     let counts = status.slot_counts;
     let condition = if counts.serving == 0 {
         "unavailable"
-    } else if counts.without_owner + counts.without_quorum > 0 {
+    } else if counts.without_owner + counts.without_quorum > 0
+        || status.quarantines.values().any(|quarantine| quarantine.is_active)
+    {
         "partly unavailable"
     } else if status.problems.is_empty() {
         "healthy"
@@ -42,6 +44,11 @@ fn find_problems(status: &ClusterStatus) -> Vec<String> {
             "unavailable, with fewer than two reachable replicas",
         ),
         describe_slots(counts.without_owner, "unavailable until a compute node takes over"),
+        list_quarantines(
+            status,
+            "Slots that refuse commands, because one has crashed a compute node",
+            true,
+        ),
         describe_slots(
             counts.under_replicated - counts.without_quorum,
             "under-replicated, with two reachable replicas of three",
@@ -162,6 +169,11 @@ fn find_activities(status: &ClusterStatus) -> Vec<String> {
         (status.awaited_hot_key_count > 0).then(|| {
             format!("Hot keys that successors are loading: {}.", status.awaited_hot_key_count)
         }),
+        list_quarantines(
+            status,
+            "Slots that are served again after a command crashed a compute node",
+            false,
+        ),
         list_storage_nodes(status, "Storage nodes catching up", |node| node.lagging_slot_count > 0),
         list_compute_nodes(status, "Compute nodes draining", |node| {
             node.state == NodeState::Draining
@@ -199,6 +211,11 @@ fn describe_slots(slot_count: usize, description: &str) -> Option<String> {
         1 => Some(format!("1 slot is {description}.")),
         _ => Some(format!("{slot_count} slots are {description}.")),
     }
+}
+
+fn list_quarantines(status: &ClusterStatus, label: &str, is_active: bool) -> Option<String> {
+    let entries = status.quarantines.iter().filter(|entry| entry.1.is_active == is_active);
+    list_addresses(label, Vec::from_iter(entries.map(|(slot, _)| slot.to_string())).iter())
 }
 
 fn list_compute_nodes(

@@ -18,6 +18,7 @@ mod membership;
 mod offloading;
 mod partition;
 mod preloads;
+mod quarantine;
 mod read_replicas;
 mod recipients;
 mod registration;
@@ -44,6 +45,7 @@ use self::interim_successors::InterimSuccessorPlanner;
 use self::liveness::{Liveness, Process, Reports};
 use self::membership::MembershipPlanner;
 use self::offloading::OffloadPlanner;
+use self::quarantine::QuarantinePlanner;
 use self::read_replicas::ReadReplicaPlanner;
 use self::replicas::ReplicaPlanner;
 use self::retries::RetryDelays;
@@ -112,6 +114,7 @@ pub struct Planner {
     interim_successors: InterimSuccessorPlanner,
     read_replicas: ReadReplicaPlanner,
     replicas: ReplicaPlanner,
+    quarantines: QuarantinePlanner,
 }
 
 /// The inputs and the output of one call of [`Planner::plan_commands`].
@@ -169,6 +172,7 @@ impl Planner {
             interim_successors: InterimSuccessorPlanner::default(),
             read_replicas: ReadReplicaPlanner::default(),
             replicas: ReplicaPlanner::default(),
+            quarantines: QuarantinePlanner::default(),
         }
     }
 
@@ -261,6 +265,7 @@ impl Planner {
         self.interim_successors.plan_commands(&mut round);
         self.read_replicas.plan_commands(&mut round);
         self.replicas.plan_commands(&mut round, &self.takeovers);
+        self.quarantines.plan_commands(&mut round);
         round.commands
     }
 }

@@ -37,6 +37,7 @@ impl Planner {
             write_refusal: StandbyRole::find(topology)
                 .and_then(StandbyRole::describe_write_refusal),
             is_recovering_replicas: topology.is_recovering_replicas(),
+            quarantines: topology.read_quarantines(),
             leader_address,
             controllers,
             ..Default::default()

@@ -8,6 +8,7 @@ mod launch;
 mod mock_cluster;
 mod offloading;
 mod overload;
+mod quarantine;
 mod read_replicas;
 mod registration;
 mod replica_change;

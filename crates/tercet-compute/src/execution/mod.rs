@@ -30,6 +30,7 @@ use crate::commit_dependency::{CommitDependency, Confirmation};
 use crate::node::Node;
 use crate::owned_command::SharedInput;
 use crate::pubsub::Message;
+use crate::quarantine::{SlotScope, check_aborting_key, is_quarantined};
 use crate::replication::{ClockReading, CommitError, read_clocks, read_time};
 use crate::residency::FetchedMemory;
 use crate::script_memory::ScriptCharge;
@@ -50,6 +51,15 @@ const KEY_TOTALS: [Total; 3] = [Total::KeyspaceHits, Total::KeyspaceMisses, Tota
 
 pub(crate) fn make_unserved_error(slot: Slot) -> CommandError {
     Refusal::NoOwner { slot }.into()
+}
+
+/// Libraries do not retry this code.
+#[cold]
+fn make_quarantine_error(slot: Slot) -> CommandError {
+    let message = format!(
+        "QUARANTINED A command for slot {slot} has crashed a node, so this one was not executed"
+    );
+    CommandError::Coded(message.into())
 }
 
 impl CommitDependency {
@@ -109,6 +119,8 @@ pub(crate) struct Execution {
     max_clock_ms: u64,
     /// Of the role that refuses clients' writes, as of the slot's locking.
     standby_id: Option<u64>,
+    /// As of the slot's locking, so that a transaction or script is refused whole.
+    is_quarantined: bool,
     /// The time of clients' reads on a standby, where `now_ms` stands still.
     standby_time_ms: Option<u64>,
     dump_dialect: tercet_commands::Dialect,
@@ -186,6 +198,7 @@ impl Execution {
             has_relative_deadline: false,
             max_clock_ms: settings.max_clock_ms,
             standby_id: None,
+            is_quarantined: false,
             standby_time_ms: None,
             dump_dialect: settings.dump_dialect,
             effects: Vec::new(),
@@ -228,6 +241,7 @@ impl Execution {
         self.clock_offset = Some(locked_slot.log.get_clock_offset());
         let standby = &self.worker.node.metadata.standby;
         self.standby_id = standby.get_role_id();
+        self.is_quarantined = is_quarantined(locked_slot.slot);
         let now_ms = locked_slot.log.resolve_wall_clock_ms(now).min(self.max_clock_ms);
         (self.now_ms, self.standby_time_ms) = match self.standby_id {
             Some(id) if standby.is_following(id) => (STANDBY_CLOCK_MS, Some(now_ms)),
@@ -319,6 +333,12 @@ impl Execution {
         arguments: &[&[u8]],
         reply: &mut ReplyWriter,
     ) -> Outcome {
+        let slot = self.get_slot().expect("a slot is attached");
+        if self.is_quarantined {
+            return self.refuse_command(make_quarantine_error(slot), reply);
+        }
+        let _scope = SlotScope::enter(slot);
+        check_aborting_key(arguments);
         match self.standby_id {
             None => self.execute_permitted_command(spec, arguments, reply),
             Some(_) => self.execute_in_role(spec, arguments, reply),
@@ -471,6 +491,7 @@ impl Execution {
         action: impl FnOnce(&mut Transaction, Option<&mut EventSink>, Option<&mut Observers>) -> R,
     ) -> R {
         let locked = self.locked_slot.as_mut().expect("a slot is attached");
+        let _scope = SlotScope::enter(locked.slot);
         let (mut transaction, observers) = if locked.is_shared() {
             (locked.table.begin_shared(self.now_ms, &mut self.effects), None)
         } else {

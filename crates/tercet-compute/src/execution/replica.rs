@@ -10,6 +10,7 @@ use tercet_resp::ReplyWriter;
 use tercet_resp::{format_export_marker_key, hash_slot};
 
 use super::UNRESERVED_BYTES;
+use crate::quarantine::{SlotScope, check_aborting_key, is_quarantined};
 use crate::settings::Settings;
 use crate::statistics::Total;
 use crate::worker::Worker;
@@ -129,6 +130,12 @@ impl<'a> ReplicaExecution<'a> {
         {
             return Err(ReplicaObstacle::NeedsOwner);
         }
+        let slot = spec.get_keys(arguments).next().map(hash_slot);
+        if slot.is_some_and(is_quarantined) {
+            return Err(ReplicaObstacle::NeedsOwner);
+        }
+        let _scope = slot.map(SlotScope::enter);
+        check_aborting_key(arguments);
         self.check_keys(spec, arguments)?;
         let (node, now_ms, table) = (self.worker.node, self.view.now_ms, self.guard.get_table());
         let cost = spec.estimate_cost(table, now_ms, arguments);

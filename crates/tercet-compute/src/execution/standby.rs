@@ -27,7 +27,11 @@ impl Execution {
         result
     }
 
-    fn refuse_command(&mut self, error: CommandError, reply: &mut ReplyWriter) -> Outcome {
+    pub(super) fn refuse_command(
+        &mut self,
+        error: CommandError,
+        reply: &mut ReplyWriter,
+    ) -> Outcome {
         self.internal_error.insert(error.into()).write_to(reply);
         Outcome::Failed
     }

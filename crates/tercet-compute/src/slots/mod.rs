@@ -36,6 +36,7 @@ use self::write_times::WriteTimes;
 use crate::deallocator::Deallocator;
 use crate::key_statistics::KeyStatistics;
 use crate::pubsub::Subscriptions;
+use crate::quarantine::is_quarantined;
 use crate::replication::{SlotLog, read_time};
 use crate::statistics::{Counter, SlotStatistics, TableTotals};
 use crate::tracking::{Tracking, TrackingLimits};
@@ -283,7 +284,8 @@ impl Slots {
     /// The slots that may have a key or field whose deadline is at most `now_ms`.
     pub(crate) fn find_expiring_slots(&self, now_ms: u64) -> Vec<Slot> {
         let slots = (0..).zip(&self.next_expiries_ms);
-        slots.filter(|(_, expiry)| expiry.load(Relaxed) <= now_ms).map(|(slot, _)| slot).collect()
+        let slots = slots.filter(|(_, expiry)| expiry.load(Relaxed) <= now_ms);
+        slots.map(|(slot, _)| slot).filter(|&slot| !is_quarantined(slot)).collect()
     }
 
     #[inline]

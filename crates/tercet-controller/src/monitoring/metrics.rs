@@ -97,6 +97,11 @@ fn encode_status(status: &ClusterStatus, encoder: &mut DescriptorEncoder) -> fmt
             status.is_copy_blocked.into(),
         ),
         (
+            "crashing_slots",
+            "Slots that are quarantined after a command crashed a compute node, or were in the last hour",
+            status.quarantines.len() as u64,
+        ),
+        (
             "cold_large_keys",
             "Large keys that successors have yet to load",
             status.cold_large_key_count,

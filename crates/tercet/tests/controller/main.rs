@@ -7,6 +7,7 @@ mod disk_trust;
 mod large_packets;
 mod late_requests;
 mod misconfiguration;
+mod quarantine;
 mod recovery;
 mod replica_recovery;
 mod scale;
