@@ -54,6 +54,10 @@ const MAX_SMALL_READ_COUNT: u32 = 200;
 const OVERLOAD_SCAN_SHARE: f64 = 1.0 / 3.0;
 /// On a volume with less bandwidth for each read, they take at most this share of the bytes.
 const MAX_RELIEF_BYTE_SHARE: f64 = 0.85;
+/// Both shares fall to nothing as the mean read of a fetch grows through this range. A scan's read then has
+/// only a few keys, which may be unused, while fetches load the missing ones at much of the bandwidth.
+const RELIEF_FETCH_BYTES: Range<f64> = 8192.0..16384.0;
+const FETCH_SIZE_SMOOTHING: f64 = 1.0 / 64.0;
 /// A copy can claim its share of the reads of this time, which covers its waits.
 const MAX_COPY_CREDIT_SECONDS: f64 = 0.05;
 
@@ -71,6 +75,8 @@ pub(super) struct ReadLimit {
     /// By flow, the clock of the reads that need not wait.
     floor_clocks: [RateClock; Flow::COUNT],
     fetch_clock: RateClock,
+    /// A moving average of the size of the fetches' reads.
+    mean_fetch_bytes: f64,
     /// For `LOADING_FETCH_SHARES`.
     loading_fetch_clocks: [RateClock; 2],
     /// The reads of keys since the last bulk read of keys, or since the start of a recovery.
@@ -95,6 +101,7 @@ impl ReadLimit {
             waiting_deadlines: Default::default(),
             floor_clocks: Default::default(),
             fetch_clock: RateClock::default(),
+            mean_fetch_bytes: 0.0,
             loading_fetch_clocks: Default::default(),
             small_read_count: MAX_SMALL_READ_COUNT,
             copy_credit_seconds: 0.0,
@@ -202,6 +209,7 @@ impl ReadLimit {
     pub fn start_fetch_read(&mut self, class: ReadClass, byte_count: usize, now: Time) {
         self.finish_windows(now);
         let [read_rate, byte_rate] = self.rates.each_ref().map(AllowedRate::get_rate);
+        self.mean_fetch_bytes += (byte_count as f64 - self.mean_fetch_bytes) * FETCH_SIZE_SMOOTHING;
         self.fetch_clock.charge_floor(MIN_FETCH_SHARE * read_rate, now);
         if self.is_fetch_deferred(class, now) {
             let [read_share, byte_share] = LOADING_FETCH_SHARES;
@@ -283,13 +291,16 @@ impl ReadLimit {
         now: Time,
     ) -> f64 {
         let [reads, bytes] = &self.rates;
-        let [read_share, byte_share] = match flow {
-            Flow::Scan(ReadClass::Recovery) if is_overloaded && !self.is_recovering(now) => [
-                OVERLOAD_SCAN_SHARE,
-                if bytes.has_stalled() { MAX_RELIEF_BYTE_SHARE } else { f64::INFINITY },
-            ],
-            _ => [MIN_SHARE, if bytes.has_stalled() { MIN_SHARE } else { f64::INFINITY }],
+        let relief = match flow {
+            Flow::Scan(ReadClass::Recovery) if is_overloaded && !self.is_recovering(now) => {
+                let Range { start, end } = RELIEF_FETCH_BYTES;
+                ((end - self.mean_fetch_bytes) / (end - start)).min(1.0)
+            }
+            _ => 0.0,
         };
+        let [read_share, byte_share] =
+            [OVERLOAD_SCAN_SHARE, MAX_RELIEF_BYTE_SHARE].map(|share| MIN_SHARE.max(share * relief));
+        let byte_share = if bytes.has_stalled() { byte_share } else { f64::INFINITY };
         let floor = match flow {
             // A claim or a commit waits for it.
             Flow::Read(ReadClass::Demand) => f64::INFINITY,

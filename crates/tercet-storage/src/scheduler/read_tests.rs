@@ -68,6 +68,7 @@ struct Scenario<'a> {
     fetch_rate: f64,
     /// Further fetches, for slots that are loading.
     cold_fetch_rate: f64,
+    fetch_bytes: usize,
     /// Each with the size of its reads.
     flows: &'a [(Flow, usize)],
     append_rate: f64,
@@ -93,6 +94,7 @@ const QUIET_SCENARIO: Scenario = Scenario {
     limits: CLOUD_VOLUME,
     fetch_rate: 0.0,
     cold_fetch_rate: 0.0,
+    fetch_bytes: KEY_BYTES,
     flows: &[],
     append_rate: 0.0,
     is_degraded: false,
@@ -122,7 +124,7 @@ struct Results {
 }
 
 fn run_scenario(scenario: &Scenario, seed: u64) -> Results {
-    let Scenario { limits, cold_fetch_rate, flows, seconds, .. } = *scenario;
+    let Scenario { limits, cold_fetch_rate, fetch_bytes, flows, seconds, .. } = *scenario;
     let load_start_time = Time(0) + Duration::from_secs(scenario.start_seconds);
     let (mut scheduler, mut random) = (create_scheduler(), ChaCha8Rng::seed_from_u64(seed));
     scheduler.set_append_rate(scenario.append_rate);
@@ -153,7 +155,7 @@ fn run_scenario(scenario: &Scenario, seed: u64) -> Results {
         while fetch_rate > 0.0 && fetch_time <= now {
             let is_cold = cold_fetch_rate > 0.0 && random.random_bool(cold_fetch_rate / fetch_rate);
             let class = if is_cold { ReadClass::Recovery } else { ReadClass::Demand };
-            queue.push_reads(class, [((now, is_cold), KEY_BYTES)]);
+            queue.push_reads(class, [((now, is_cold), fetch_bytes)]);
             fetch_time =
                 fetch_time + Duration::from_secs_f64(-random.random::<f64>().ln() / fetch_rate);
         }
@@ -165,16 +167,16 @@ fn run_scenario(scenario: &Scenario, seed: u64) -> Results {
             {
                 queue.handle_completion(now.duration_since(start));
                 scheduler.record_latency(Foreground::Fetch, now.duration_since(start), now);
-                scheduler.record_read(KEY_BYTES, now.duration_since(start), now);
+                scheduler.record_read(fetch_bytes, now.duration_since(start), now);
                 if arrival < load_start_time {
                     continue;
                 }
                 let latencies = if is_cold { &mut cold_latencies } else { &mut latencies };
                 latencies.push(now.duration_since(arrival));
-                results.fetch_share += get_share(KEY_BYTES);
+                results.fetch_share += get_share(fetch_bytes);
             }
             while let Some(arrival) = queue.poll_read(&mut scheduler, now) {
-                in_flight.push_back((arrival, now, disk.submit_read(KEY_BYTES, now)));
+                in_flight.push_back((arrival, now, disk.submit_read(fetch_bytes, now)));
             }
             while let Some((_, is_cold)) = queue.poll_refusal() {
                 scheduler.record_refusal(now);
@@ -335,6 +337,22 @@ fn scans_that_relieve_an_overload_stay_below_a_low_limit_on_bytes() {
         let results = run_scenario(&scenario, 0);
         assert!(results.late_percent < 0.5 && results.refusal_count == 0);
         assert!(results.shares[0] > 0.75);
+    }
+}
+
+#[test]
+fn scans_leave_an_overloaded_disk_to_the_fetches_of_large_keys() {
+    for limits in [CLOUD_VOLUME, SMALL_VOLUME] {
+        let scenario = Scenario {
+            limits,
+            cold_fetch_rate: 2.0 * limits[0],
+            fetch_bytes: 20 << 10,
+            flows: &[(Flow::Scan(ReadClass::Recovery), SCAN_BYTES)],
+            seconds: 10,
+            ..QUIET_SCENARIO
+        };
+        let results = run_scenario(&scenario, 0);
+        assert!(results.fetch_share > 0.85 && results.shares[0] > 0.005);
     }
 }
 
