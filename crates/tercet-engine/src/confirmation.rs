@@ -42,7 +42,10 @@ pub(crate) fn find_confirmed_lsn<F: FileSystem>(
     sections: &[Section<F>],
     key_range: HashRange,
 ) -> Lsn {
-    let get_lsn = |section: &Section<F>| match section.may_contain_range(key_range) {
+    // The keys of a complete section's inputs are not checked against its filter, since some are deleted.
+    let is_needed =
+        |section: &Section<F>| section.base_lsn == 0 || section.may_contain_range(key_range);
+    let get_lsn = |section: &Section<F>| match is_needed(section) {
         true if !section.contents().is_intact(key_range) => Lsn::MAX,
         false if section.has_all_keys => 0,
         _ => section.confirmed_lsn,

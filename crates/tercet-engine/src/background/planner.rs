@@ -125,7 +125,7 @@ struct SpaceUsage {
     dead_bytes: u64,
     budget_bytes: u64,
     is_over_budget: bool,
-    /// A checkpoint has no filter.
+    /// A checkpoint has at most a small filter.
     has_excess_filters: bool,
     is_disk_full: bool,
     small_file_count: usize,

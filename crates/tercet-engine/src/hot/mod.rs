@@ -61,7 +61,7 @@ impl<F: FileSystem> Shared<F> {
         }
     }
 
-    /// Call it before `sections`, which start with the slot's first, are replaced by one without a filter.
+    /// Call it before `sections`, which start with the slot's first, are replaced by one that omits their deletes.
     pub(crate) fn advance_hot_copy(&self, sections: &[Section<F>]) {
         let slot = sections[0].slot;
         let Some(old_copy) = self.slots.lock_sections(slot).hot_copy.clone() else { return };

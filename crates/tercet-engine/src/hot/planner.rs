@@ -70,7 +70,7 @@ fn count_missing_keys<F: FileSystem>(
     copy: Option<&HotCopy<F>>,
     sections: &[Section<F>],
 ) -> u64 {
-    // The first section has no filter, so it outdates all entries that precede its end.
+    // The first section omits deletes, so it outdates all entries that precede its end.
     let is_missing = |&&prefix: &&u32| {
         let entry = copy.and_then(|copy| copy.find_entry(prefix));
         entry.is_none_or(|entry| entry.lsn < sections[0].last_lsn)

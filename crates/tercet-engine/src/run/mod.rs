@@ -80,8 +80,8 @@ pub struct SectionContents {
     pub replacement_count: u64,
     /// Offsets in the run's index.
     pub fences: Range<u32>,
-    /// Offsets in the run's index. A complete section has no filter: it would spare a read only for
-    /// absent keys, and take most of the memory.
+    /// Offsets in the run's index. A complete section of small keys has no filter: it would spare a read
+    /// only for absent keys, and take most of the memory.
     pub filter: Range<u32>,
     /// In ascending order of hash.
     pub large_keys: Box<[LargeKey]>,

@@ -9,6 +9,11 @@ use super::{SectionContents, convert_range};
 const BLOCKS_PER_LARGE_KEY: usize = 16;
 /// The most that the directory copies of a large key's name, and of its key-level effects.
 const MAX_COPIED_BYTES: usize = 1024;
+/// A complete section's filter spares reads only for absent keys, so it is omitted if it has more entries
+/// than this for each block's worth of effects. That bounds it by 0.25% of their size.
+const ENTRIES_PER_BLOCK: u64 = 4;
+/// A complete section gives its filter up early once it has this many entries more.
+const MAX_EXCESS_ENTRY_COUNT: u64 = 256;
 
 /// The directory has the size of each key from this size on.
 pub fn get_min_large_key_bytes(block_bytes: usize) -> u64 {
@@ -33,7 +38,8 @@ struct CurrentKey {
 
 #[derive(Default)]
 pub struct SectionBuilder {
-    min_large_key_bytes: u64,
+    block_bytes: usize,
+    is_complete: bool,
     has_filter: bool,
     /// The keys that get a [`LargeKey`] at any size, in ascending order.
     tracked_hashes: Vec<u64>,
@@ -47,11 +53,11 @@ pub struct SectionBuilder {
 
 impl SectionBuilder {
     pub fn new(block_bytes: usize) -> Self {
-        Self { min_large_key_bytes: get_min_large_key_bytes(block_bytes), ..Self::default() }
+        Self { block_bytes, ..Self::default() }
     }
 
     pub fn reset(&mut self, data_offset: u64, is_complete: bool) {
-        self.has_filter = !is_complete;
+        (self.is_complete, self.has_filter) = (is_complete, true);
         self.contents = SectionContents { data_offset, ..SectionContents::default() };
         self.fences.clear();
         self.filter_entries.clear();
@@ -76,6 +82,7 @@ impl SectionBuilder {
             || self.key.name != effect.key
         {
             self.finish_key();
+            self.has_filter = self.has_filter && self.is_filter_affordable(MAX_EXCESS_ENTRY_COUNT);
             self.start_key(effect);
         }
         let key = &mut self.key;
@@ -91,6 +98,13 @@ impl SectionBuilder {
             let hash = effect.member_hash();
             self.filter_entries.extend(hash.map(|hash| FilterEntry::for_member(key.hash, hash)));
         }
+    }
+
+    fn is_filter_affordable(&self, excess_entry_count: u64) -> bool {
+        let entry_count = (self.filter_entries.len() as u64).saturating_sub(excess_entry_count);
+        !self.is_complete
+            || entry_count * self.block_bytes as u64
+                <= self.contents.uncompressed_bytes * ENTRIES_PER_BLOCK
     }
 
     #[inline]
@@ -123,7 +137,7 @@ impl SectionBuilder {
         let byte_count = std::mem::take(&mut key.byte_count);
         self.contents.uncompressed_bytes += byte_count;
         let is_tracked = || byte_count > 0 && self.tracked_hashes.binary_search(&key.hash).is_ok();
-        if byte_count < self.min_large_key_bytes && !is_tracked() {
+        if byte_count < get_min_large_key_bytes(self.block_bytes) && !is_tracked() {
             return;
         }
         let mut large_key = LargeKey {
@@ -160,7 +174,8 @@ impl SectionBuilder {
         let fences_start = index.len();
         index.append(&mut self.fences);
         let filter_start = index.len();
-        if self.has_filter {
+        if self.has_filter && self.is_filter_affordable(0) && !(self.is_complete && self.is_empty())
+        {
             encode_filter(&self.filter_entries, index);
         }
         SectionContents {

@@ -28,7 +28,7 @@ pub struct RunVerifier {
     scratch: Vec<u8>,
     has_difference: bool,
     is_complete: bool,
-    /// Of the current section. A complete one has no filter, so it keeps only the first.
+    /// Of the current section. A complete one omits deleted keys, so it keeps only the first.
     input_key_hashes: Vec<u64>,
     /// Of all sections so far.
     pub has_all_keys: bool,
@@ -102,11 +102,12 @@ impl RunVerifier {
         self.has_difference |= !self.has_expected_effects();
         let mut contents = self.section.finish(&mut self.index);
         let filter = &self.index[contents.filter.start as usize..contents.filter.end as usize];
-        self.has_all_keys &= self.input_key_hashes.iter().all(|&key_hash| {
-            [KeyContent::Replacement, KeyContent::Update]
-                .into_iter()
-                .any(|content| FilterEntry::for_key(key_hash, content).may_be_in(filter))
-        });
+        self.has_all_keys &= self.is_complete
+            || self.input_key_hashes.iter().all(|&key_hash| {
+                [KeyContent::Replacement, KeyContent::Update]
+                    .into_iter()
+                    .any(|content| FilterEntry::for_key(key_hash, content).may_be_in(filter))
+            });
         contents.set_checksums();
         self.directory.push((header, contents));
     }

@@ -276,7 +276,7 @@ mod tests {
         writer.add_effect(Effect::decode(&added).unwrap());
         writer.expect_effect(Effect::decode(&expected).unwrap());
         faults[0](&mut writer);
-        writer.finish_section(SectionHeader::default());
+        writer.finish_section(SectionHeader { base_lsn: 1, last_lsn: 2, ..Default::default() });
         faults[1](&mut writer);
         writer.finish(&mut |_| {})
     }

@@ -64,6 +64,27 @@ fn flush_only(node: &Node) {
 }
 
 #[test]
+fn filter_of_a_first_section_with_large_keys_spares_reads_and_confirms_nothing() {
+    for (value_bytes, has_filter) in [(2000, true), (500, false)] {
+        let mut node = open_node(&SimulatedDisk::new(0));
+        let encode =
+            |index: u64| encode_set(&index.to_string(), &generate_bytes(index, value_bytes));
+        node.commit(1, (0..1000).map(encode)).unwrap();
+        flush_only(&node);
+        let needs_read = |index: &u64| {
+            let key = index.to_string();
+            let request = create_request(1, select_key(&key, HashRange::ALL));
+            node.engine.start_fetch(request).unwrap().poll_read().is_some()
+        };
+        assert!((0..1000).all(|index| needs_read(&index)));
+        assert_eq!((1000..2000).filter(needs_read).count() < 10, has_filter);
+        assert!(!is_fetch_confirmed(&node, Lsn::MAX));
+        confirm_slot(&node);
+        assert!(is_fetch_confirmed(&node, Lsn::MAX));
+    }
+}
+
+#[test]
 fn flush_makes_only_its_own_keys_unconfirmed_until_they_are_compared() {
     let mut node = open_node(&SimulatedDisk::new(0));
     node.commit(1, [encode_set("key", b"1")]).unwrap();
