@@ -24,7 +24,7 @@ pub(crate) use self::listing::Listing;
 pub(crate) use self::log::{
     FOLLOW_INTERVAL_MS, READ_REPLICA_INTERVAL_MS, Subscription, SubscriptionGuard,
 };
-pub(crate) use self::publishing::{ActiveBytes, Sweep, SweepSummary};
+pub(crate) use self::publishing::{ActiveBytes, Sweep, SweepSummary, is_stored};
 use crate::follower::{Barrier, Follower};
 use crate::selection::HotKeySelection;
 use crate::{MemoryStatus, Priority};

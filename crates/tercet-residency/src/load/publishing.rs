@@ -42,6 +42,11 @@ pub(crate) struct SweepSummary {
     pub key_count: u64,
 }
 
+/// Whether any owner has published `list`. A replica that has missed an empty one still has its predecessor.
+pub(crate) fn is_stored(list: &HotKeyList) -> bool {
+    *list != HotKeyList::default()
+}
+
 impl<H: Host> Run<'_, H> {
     pub(super) async fn sweep_tables(&mut self, sweep: &Sweep) {
         let old_key_count = sweep.old_lists.iter().map(|list| list.hash_prefixes.len()).sum();
@@ -56,7 +61,8 @@ impl<H: Host> Run<'_, H> {
             while let Some(first_hash) = cursor {
                 let visit_keys = |table: &mut SlotTable| {
                     // The size of any other table says little about that of its slot.
-                    let percent = if table.is_fully_resident() { sweep.max_percent } else { 100 };
+                    let is_limited = sweep.max_percent == 0 || table.is_fully_resident();
+                    let percent = if is_limited { sweep.max_percent } else { 100 };
                     table.visit_key_uses(first_hash, KEYS_PER_VISIT, now_ms, |key_use| {
                         let memory_bytes = key_use.memory_bytes as u64;
                         summary.key_count += 1;
@@ -83,7 +89,7 @@ impl<H: Host> Run<'_, H> {
         let mut lists = builder.finish(max_bytes.min(budget_bytes / 100));
         for (destination, old_list) in self.load.destinations.iter().zip(&sweep.old_lists) {
             let slot = destination.slot;
-            let empty_list = || (!old_list.hash_prefixes.is_empty()).then(HotKeyList::default);
+            let empty_list = || is_stored(old_list).then(HotKeyList::default);
             let Some(list) = lists.remove(&slot).or_else(empty_list) else { continue };
             if let Some(epoch) = self.host.get_read_target(slot).and_then(|next| next.owner_epoch) {
                 self.add_report(destination, Report::Swept(HotKeyList { slot, epoch, ..list }));

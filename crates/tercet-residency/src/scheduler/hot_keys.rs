@@ -14,7 +14,7 @@ use super::entry::{Entry, Goal};
 use super::scans::ScanPolicy;
 use super::warmth::WarmUps;
 use crate::Priority;
-use crate::load::{Destinations, Load, Sweep, SweepSummary, Work};
+use crate::load::{Destinations, Load, Sweep, SweepSummary, Work, is_stored};
 use crate::selection::{Cutoff, HotKeySelection};
 
 /// Sweeps are spaced so that they take about 3% of a core.
@@ -304,18 +304,23 @@ impl LoadScheduler {
 
     pub(super) fn start_sweep(&mut self, now: Time) {
         let (max_percent, planner) = (self.config.hot_set_percent.into(), &mut self.hot_keys);
-        if !planner.is_enabled
-            || max_percent == 0
-            || planner.sweep_time.is_none_or(|time| now < time)
-        {
+        if !planner.is_enabled || planner.sweep_time.is_none_or(|time| now < time) {
             return;
         }
         // A table that still lacks its published keys would replace their list by a shorter one.
         let entries = (self.owned_slots.iter().map(|&slot| &self.entries[slot]))
             .filter(|entry| entry.listing.is_some() && entry.hot_keys.count_missing_keys() == 0);
-        let (destinations, old_lists) = entries
+        // A node that publishes no keys only withdraws the lists of earlier owners.
+        let needs_sweep = |entry: &&Entry| {
+            max_percent > 0 || is_stored(&entry.hot_keys.selection.list) && !entry.is_list_published
+        };
+        let (destinations, old_lists): (Destinations, _) = (entries.filter(needs_sweep))
             .map(|entry| (entry.destination.clone(), entry.hot_keys.selection.list.clone()))
             .unzip();
+        if max_percent == 0 && destinations.is_empty() {
+            planner.sweep_time = Some(now + self.config.listing_interval);
+            return;
+        }
         planner.sweep_time = None;
         let preferred_count: usize =
             planner.roles.preferred_ranges.iter().map(|range| range.slot_count()).sum();

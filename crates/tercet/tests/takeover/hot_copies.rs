@@ -54,6 +54,17 @@ fn copied_keys_have_their_last_writes_after_a_restart_of_all_nodes() {
     assert_eq!(client.call_until_success(["GET", &make_key(20)]), Value::Null);
 }
 
+#[test]
+fn owner_that_publishes_no_keys_withdraws_the_copies_of_earlier_owners() {
+    let (mut cluster, _client) = start_with_copies();
+    let owner = cluster.find_owner("slot");
+    cluster.node_mut(owner).set_flag("--hot-set-percent", 0);
+    cluster.restart(owner);
+    wait_until("all replicas to remove their copies", TIMEOUT, || {
+        sum_storage_metric(&cluster, "hot_copy_bytes") == 0
+    });
+}
+
 /// Changes the last byte of the file's first block, which LZ4 stores as it is, and keeps its checksum valid.
 fn change_first_block(path: &Path) {
     let mut data = fs::read(path).unwrap();
