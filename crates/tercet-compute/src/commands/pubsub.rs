@@ -3,7 +3,7 @@
 use tercet_commands::{CommandError, CommandResult, check_glob, matches_glob};
 
 use super::{Origin, ServerContext};
-use crate::long_names::{filter_names, is_match_slow};
+use crate::long_names::{filter_names, is_long_name, is_match_slow};
 use crate::pubsub::ChannelKind;
 use crate::pubsub::{Message, PublishScope};
 
@@ -63,7 +63,12 @@ impl ServerContext<'_> {
             self.execution.defer_message(Message::new(scope, channel, payload, publication));
             match scope {
                 PublishScope::Shard => subscriptions.count_subscribers(ChannelKind::Shard, channel),
-                _ => subscriptions.count_receivers(channel),
+                _ => {
+                    if is_long_name(channel) {
+                        self.execution.prepare_suspension();
+                    }
+                    subscriptions.count_receivers(channel).await
+                }
             }
         };
         self.reply.write_count(receiver_count);

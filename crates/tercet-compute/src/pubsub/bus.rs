@@ -85,11 +85,13 @@ impl Bus {
         channel: &[u8],
         payload: &[u8],
     ) -> usize {
-        if scope != PublishScope::Cluster {
+        if scope == PublishScope::Shard {
             return self.publish(scope, channel, payload);
         }
         let matches = self.subscriptions.find_slow_matches(channel).await;
-        self.broadcast(channel, payload);
+        if scope == PublishScope::Cluster {
+            self.broadcast(channel, payload);
+        }
         self.subscriptions.deliver_with_matches(channel, payload, matches)
     }
 

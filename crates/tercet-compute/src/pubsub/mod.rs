@@ -88,6 +88,15 @@ impl Registry {
     fn get_subscribers(&self, kind: ChannelKind, channel: &[u8]) -> &[Arc<Client>] {
         self.channels[kind as usize].get(channel).map_or(&[], |subscribers| subscribers)
     }
+
+    fn find_patterns<'a>(
+        &'a self,
+        channel: &'a [u8],
+        slow_matches: &'a SlowMatches,
+    ) -> impl Iterator<Item = &'a [u8]> {
+        let slow_patterns = slow_matches.iter().flatten().map(Vec::as_slice);
+        self.patterns.find_matches(channel, slow_matches.is_none()).chain(slow_patterns)
+    }
 }
 
 struct SlotEpochs(Box<[AtomicU32]>);
@@ -197,10 +206,7 @@ impl Subscriptions {
         let registry = self.registry.read();
         let subscribers = registry.get_subscribers(ChannelKind::Global, channel);
         let mut receiver_count = push_to_all(subscribers, &[b"message", channel, payload]);
-        let slow_patterns = matches.iter().flatten().map(Vec::as_slice);
-        for pattern in
-            registry.patterns.find_matches(channel, matches.is_none()).chain(slow_patterns)
-        {
+        for pattern in registry.find_patterns(channel, &matches) {
             let subscribers = registry.get_subscribers(ChannelKind::Pattern, pattern);
             receiver_count += push_to_all(subscribers, &[b"pmessage", pattern, channel, payload]);
         }
@@ -239,10 +245,11 @@ impl Subscriptions {
     }
 
     /// What [`Self::deliver`] would return.
-    pub fn count_receivers(&self, channel: &[u8]) -> usize {
+    pub async fn count_receivers(&self, channel: &[u8]) -> usize {
+        let matches = self.find_slow_matches(channel).await;
         let registry = self.registry.read();
         let count_subscribers = |kind, name| registry.get_subscribers(kind, name).len();
-        let patterns = registry.patterns.find_matches(channel, true);
+        let patterns = registry.find_patterns(channel, &matches);
         count_subscribers(ChannelKind::Global, channel)
             + patterns.map(|name| count_subscribers(ChannelKind::Pattern, name)).sum::<usize>()
     }

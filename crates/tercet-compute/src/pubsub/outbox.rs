@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::pin::pin;
 use std::sync::Arc;
 
 use ahash::HashMap;
@@ -118,7 +119,7 @@ impl Outbox {
     ) {
         let publication = messages.iter().find_map(|message| message.publication.clone());
         let Some(log) = log else {
-            return start_task(publication, publish_messages(bus, messages));
+            return start_task(publication, publish_messages(bus, None, messages));
         };
         let dependency = CommitDependency {
             log: log.clone(),
@@ -159,12 +160,12 @@ async fn drain_queue(outbox: &Outbox, bus: &Bus, slot: Slot) {
     };
     while let Some((dependency, messages)) = pop_entry() {
         if dependency.wait_for_commit().await.is_ok() {
-            publish_messages(bus, messages).await;
+            publish_messages(bus, Some(dependency.log), messages).await;
         }
     }
 }
 
-async fn publish_messages(bus: &Bus, messages: Vec<Message>) {
+async fn publish_messages(bus: &Bus, log: Option<Arc<SlotLog>>, messages: Vec<Message>) {
     for Message { scope, bytes, channel_length, publication } in &messages {
         if let Some(publication) = publication
             && !*publication.is_permitted.wait().await
@@ -172,7 +173,11 @@ async fn publish_messages(bus: &Bus, messages: Vec<Message>) {
             continue;
         }
         let (channel, payload) = bytes.split_at(*channel_length);
-        // The queue has no limit, so writes must not continue during a slow pattern match.
-        bus.publish(*scope, channel, payload);
+        let mut delivery = pin!(bus.match_and_publish(*scope, channel, payload));
+        if delivery.as_mut().now_or_never().is_none() {
+            // The queue has no limit, so the slot must add no events during a slow pattern match.
+            let _suspension = log.as_ref().map(|log| log.suspend_commands());
+            delivery.await;
+        }
     }
 }

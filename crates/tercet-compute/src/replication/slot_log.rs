@@ -55,6 +55,7 @@ pub struct SlotLog {
     /// The last record that travels in fragments.
     last_large_lsn: AtomicU64,
     is_awaiting_permit: AtomicBool,
+    is_suspended: AtomicBool,
     gate: Arc<CapacityGate>,
     waiters: Mutex<SmallVec<[(Lsn, Waker); 1]>>,
     lease: Arc<SharedLease>,
@@ -82,6 +83,7 @@ impl SlotLog {
             open_chunk_bytes: AtomicUsize::new(0),
             last_large_lsn: AtomicU64::new(0),
             is_awaiting_permit: AtomicBool::new(false),
+            is_suspended: AtomicBool::new(false),
             gate,
             waiters: Mutex::default(),
             lease,
@@ -118,6 +120,18 @@ impl SlotLog {
     pub fn poll_capacity(&self, waker: &Waker) -> Poll<Result<(), NoQuorum>> {
         ready!(self.poll_commit(self.blocking_lsn.load(Relaxed), waker)).map_err(|_| NoQuorum)?;
         self.gate.poll_capacity(false, waker)
+    }
+
+    /// The slot admits no command until the result is dropped. That wakes nobody, since waiting commands
+    /// check again at intervals. Only one caller at a time may hold the result.
+    pub(crate) fn suspend_commands(&self) -> impl Drop {
+        self.is_suspended.store(true, Relaxed);
+        scopeguard::guard((), |()| self.is_suspended.store(false, Relaxed))
+    }
+
+    #[inline]
+    pub(crate) fn is_suspended(&self) -> bool {
+        self.is_suspended.load(Relaxed)
     }
 
     /// Also pending while any replica lags, which only a bulk load waits for.

@@ -53,7 +53,7 @@ pub(crate) enum AdmissionError {
     NotServed {
         since: Option<Time>,
     },
-    /// The waker is registered for the end of the congestion.
+    /// The waker is registered for the end of the congestion, unless the slot is suspended.
     Congested,
     NoQuorum,
     /// Earlier writes have an unknown outcome.
@@ -142,6 +142,7 @@ impl LockedSlot {
                 Err(AdmissionError::NotServed { since: None })
             }
             SlotStatus::Stalled => Err(AdmissionError::Stalled),
+            _ if self.log.is_suspended() => Err(AdmissionError::Congested),
             _ if access == Access::Read => Ok(self),
             SlotStatus::NoQuorum => Err(AdmissionError::NoQuorum),
             SlotStatus::DiskFull if access >= Access::Rewrite => Err(AdmissionError::DiskFull),

@@ -2,9 +2,7 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use tercet_testkit::{
-    Cluster, DEFAULT_TIMEOUT, KnownLimits, Role, Value, expect_known_failure, wait_until,
-};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, Value, expect_known_failure, wait_until};
 
 use crate::support::{Client, configure_single_node, read_peak_rss_bytes};
 use crate::uncommitted_writes::resume_storage;
@@ -218,19 +216,12 @@ fn sort_with_a_limit_returns_a_range_of_the_whole_result() {
 
 /// The event loop's time for a PUBLISH, without and with a subscribed pattern.
 fn measure_pattern_match(channel_length: usize) -> (Duration, Duration) {
-    measure_publishing_command(&["PUBLISH"], channel_length)
-}
-
-fn measure_publishing_command(command: &[&str], channel_length: usize) -> (Duration, Duration) {
     let cluster = configure_single_node().threads(1).start();
     let [mut publisher, mut subscriber] = [(); 2].map(|()| Client::connect_to_first(&cluster));
     let channel = "a".repeat(channel_length);
     let mut measure_publish = || {
         let start_time = read_cpu_time(&cluster, "event-loop");
-        assert_eq!(
-            publisher.0.call([command, &[&channel, "message"]].concat()).as_integer(),
-            Some(0)
-        );
+        assert_eq!(publisher.0.call(["PUBLISH", &channel, "message"]).as_integer(), Some(0));
         // The kernel accounts for a thread's CPU time when it sleeps.
         std::thread::sleep(Duration::from_millis(50));
         read_cpu_time(&cluster, "event-loop") - start_time
@@ -250,10 +241,39 @@ fn pattern_does_not_backtrack_over_a_long_channel() {
 
 #[test]
 fn event_loop_matches_no_pattern_against_a_long_channel_of_a_script() {
-    let command = ["EVAL", "return redis.call('PUBLISH', ARGV[1], ARGV[2])", "0"];
-    let (baseline, duration) = measure_publishing_command(&command, 8 << 20);
-    KnownLimits { target: Duration::from_millis(50), hard_limit: Duration::from_secs(5) }
-        .check_value("the event loop's time for the match", duration.saturating_sub(baseline));
+    let cluster = configure_single_node().threads(1).start();
+    let [mut client, mut subscriber] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    let (name, pattern) = (format!("{}b", "a".repeat(1 << 20)), format!("*{}b*", "a?".repeat(500)));
+    client.assert_replies("CONFIG SET notify-keyspace-events K$", "+OK");
+    assert_eq!(subscriber.0.call(["PSUBSCRIBE", &pattern]).as_error(), None);
+    let script = "return redis.call('PUBLISH', ARGV[1], 'text')";
+    // A script matches once for its reply, and once more after the commit.
+    for (request, payload, expected_count) in [
+        (&["EVAL", script, "0", &name][..], "text", 2),
+        (&["EVAL", script, "1", "key", &name], "text", 2),
+        (&["SET", &name, "value"], "set", 1),
+    ] {
+        let old_count = client.read_info_counter("offloaded_matches");
+        let reply = client.0.call(request);
+        assert!(reply.is_ok() || reply.as_integer() == Some(1), "{reply:?}");
+        assert_eq!(subscriber.receive().as_array().unwrap()[3].as_str(), Some(payload));
+        let count = client.read_info_counter("offloaded_matches") - old_count;
+        assert_eq!(count, expected_count, "for the payload {payload}");
+    }
+}
+
+/// Reads cause events too, and are not paced by commits.
+#[test]
+fn events_with_long_names_do_not_queue_up_behind_a_slow_pattern() {
+    const READ_COUNT: u64 = 100;
+    let cluster = configure_single_node().threads(1).start();
+    let [mut client, mut subscriber] = [(); 2].map(|()| Client::connect_to_first(&cluster));
+    client.assert_replies("CONFIG SET notify-keyspace-events Km", "+OK");
+    subscriber.call(&format!("PSUBSCRIBE *{}b*", "a?".repeat(500)));
+    let name = "a".repeat(400_000);
+    (0..READ_COUNT).for_each(|_| assert_eq!(client.0.call(["GET", &name]), Value::Null));
+    let count = client.read_info_counter("offloaded_matches");
+    assert!(count > READ_COUNT * 3 / 4, "{count} of {READ_COUNT} events were matched");
 }
 
 /// Asserts that each command matches a long name on another thread. Returns the event loop's longest
