@@ -195,7 +195,8 @@ impl ServerContext<'_> {
     /// execution back.
     pub(super) async fn wait_for_script_memory(&mut self) -> CommandResult {
         let overcommit = &self.node.client_memory.scripts.overcommit;
-        let mut request = pin!(overcommit.acquire_permit(&self.node.ownership.residency.memory));
+        let memory = &self.node.ownership.residency.memory;
+        let mut request = pin!(overcommit.acquire_permit(memory, self.session.arrival.monotonic));
         let start = Instant::now();
         while !self.execution.try_raise_script_charge() {
             if self.execution.get_script_charge().is_oversized {
@@ -252,7 +253,8 @@ impl SessionState {
         });
         let mut reclaimed_count = initial_count;
         while tokio::time::timeout(MEMORY_TIMEOUT, &mut reservation).await.is_err() {
-            // The queue is first in, first out, so it ends if its stalled connections are being closed.
+            // At least every second permit goes to the oldest waiter, so the wait ends if
+            // stalled connections are being closed.
             let new_count = memory.reclaimed_connection_count.load(Relaxed);
             if std::mem::replace(&mut reclaimed_count, new_count) == new_count {
                 return Err(make_memory_error());

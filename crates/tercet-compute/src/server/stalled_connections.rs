@@ -77,7 +77,10 @@ fn close_largest_connections(memory: &ClientMemory, mut stalled_clients: Vec<(us
         |(_, client): &mut (usize, &Client)| client.activity.has_overcommit_permit.load(Relaxed);
     let holder = stalled_clients.extract_if(.., has_overcommit_permit).next();
     match holder {
-        Some((held_bytes, client)) => close_connection(held_bytes, client),
+        Some((held_bytes, client)) => {
+            memory.overcommit.report_stalled_holder();
+            close_connection(held_bytes, client);
+        }
         // The queue for the overcommit permit advances, so those in it are only slowed down.
         None => stalled_clients.retain(|(_, client)| {
             !client.activity.awaits_memory.load(Relaxed) || client.activity.output_bytes.get() > 0

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::{Context, Poll};
 
 use parking_lot::Mutex;
+use tercet_log::Time;
 
 use crate::client_memory::{ClientMemory, UNCHARGED_BYTES};
 use crate::clients::Client;
@@ -76,7 +77,8 @@ impl MemoryAccount {
     fn poll_overcommit_permit(&self, charge: &mut Charge) -> bool {
         if let OvercommitPermit::None = charge.overcommit_permit {
             self.is_active.store(true, Relaxed);
-            let request = self.memory.overcommit.acquire_permit(self.table_memory);
+            let request_time = Time(self.client.activity.last_input_ns.get());
+            let request = self.memory.overcommit.acquire_permit(self.table_memory, request_time);
             charge.overcommit_permit = OvercommitPermit::Requested(Box::pin(request));
         }
         let OvercommitPermit::Requested(request) = &mut charge.overcommit_permit else {

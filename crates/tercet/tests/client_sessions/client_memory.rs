@@ -106,19 +106,11 @@ fn start_with_stalled_listings() -> (Node, Vec<TcpStream>) {
 
 #[test]
 fn large_key_list_does_not_wait_for_those_of_stalled_clients() {
-    let (mut node, streams) = start_with_stalled_listings();
-    let limits = KnownLimits { target: Duration::from_secs(10), hard_limit: DEFAULT_TIMEOUT };
-    let start_time = std::time::Instant::now();
-    node.client.0.set_timeout(limits.target);
-    node.client.send("KEYS *x*");
-    let reply = node.client.0.receive().unwrap_or_else(|_| {
-        // The node would take over a minute to close all of them.
-        drop(streams);
-        node.client.0.set_timeout(limits.hard_limit);
-        node.client.receive()
-    });
+    let (mut node, _streams) = start_with_stalled_listings();
+    let reply = node.client.call("KEYS *x*");
     assert_eq!(reply.as_array().map(<[_]>::len), Some(4000), "{:?}", reply.as_error());
-    limits.check_value("the duration of KEYS", start_time.elapsed());
+    let client_count = count_clients(&mut node.client);
+    assert!(client_count > CONNECTION_COUNT * 2 / 3, "KEYS waited until {client_count} remained");
 }
 
 #[test]
