@@ -5,7 +5,7 @@
 - **Cause.** A request that waits for a lock has started, so it was never shed, and the queue admits the oldest first.
 - **Fix.** While a slot's queue has advanced for 0.1 s without a gap of 50 ms, its waiters are treated like writes that wait for commits: their timeouts start the shedding, and old ones are refused.
   The condition keeps one slow script from causing refusals.
-- **Cost.** Refusals take time from the loops, so goodput stays below the target of 90%. Pipelines and transactions in that queue are still not refused.
+- **Cost.** Refusals take time from the loops, so goodput stays below the target of 90%. [Pipelines and transactions](overloaded-slot-pipelines.md) were covered later.
 - **Tests.** `overloaded_slot_refuses_old_requests_and_serves_the_others_in_time`, `slot_is_overloaded_only_while_admissions_follow_each_other`.
 
 Three alternating runs of development builds on five cores of a busy machine, with two event loops and scripts of 0.6 ms:

@@ -119,11 +119,12 @@ fn poll_step<R>(
     }
     let settings = &node.metadata.get_current().settings;
     // The lease shows that the replicas' clocks were read since any step of the monotonic clock.
-    let locked = match node.slots.try_admit_in_order(slot, Access::Modify, now, waker, ticket) {
-        Ok(locked) => locked,
-        Err(AdmissionError::Locked) => return Poll::Pending,
-        Err(_) => return Poll::Ready(None),
-    };
+    let locked =
+        match node.slots.try_admit_in_order(slot, Access::Modify, now, waker, ticket, false) {
+            Ok(locked) => locked,
+            Err(AdmissionError::Locked) => return Poll::Pending,
+            Err(_) => return Poll::Ready(None),
+        };
     let mut execution = Execution::new(worker, None, settings, now);
     execution.attach_slot(locked, now);
     let result = action(&mut execution);

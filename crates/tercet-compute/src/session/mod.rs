@@ -318,7 +318,8 @@ impl Session {
             received_length: (!self.is_delegate).then_some(self.received_length),
             replica_arrival: None,
         };
-        let (mut offset, mut parse_error) = (0, None);
+        let (mut offset, mut request_count, mut parse_error) = (0, 0, None);
+        let was_idle = !self.is_inside_pipeline && self.replies.is_empty();
         self.batch_end = loop {
             if offset == input.len() {
                 break BatchEnd::InputExhausted;
@@ -400,9 +401,11 @@ impl Session {
                     }
                     // A request that was read ahead has waited for its own connection until then.
                     state.send_time = state.send_time.max(self.output_time);
-                    state.is_single_request = length == input.len()
-                        && !self.is_inside_pipeline
-                        && self.replies.is_empty();
+                    state.pipeline_position = state.find_pipeline_position(
+                        command.spec,
+                        was_idle.then_some(request_count),
+                        &input[offset + length..],
+                    );
                     state.operation_scope = state.find_scope(command.spec, command.slot);
                     let is_read = command.spec.is_pure_read()
                         && matches!(command.spec.handler, Handler::Data(_));
@@ -425,7 +428,7 @@ impl Session {
                     batch.command_start = Instant::now();
                 }
             }
-            offset += length;
+            (offset, request_count) = (offset + length, request_count + 1);
             batch.has_fetched = false;
             self.scanned_length = self.scanned_length.saturating_sub(length);
             self.fetched_length = self.fetched_length.saturating_sub(length);

@@ -45,11 +45,19 @@ impl SessionState {
             self.check_memory()?;
         }
         let (mut wait, mut ticket) = (SlotWait::default(), None);
+        let is_urgent = self.must_complete_pipeline();
         loop {
             let (arrival, waker) = (self.arrival, &self.client.waker);
             let admission = match holds_other_slot {
                 true => node.slots.try_admit(slot, access, arrival, waker),
-                false => node.slots.try_admit_in_order(slot, access, arrival, waker, &mut ticket),
+                false => node.slots.try_admit_in_order(
+                    slot,
+                    access,
+                    arrival,
+                    waker,
+                    &mut ticket,
+                    is_urgent,
+                ),
             };
             ticket.take_if(|_| !matches!(admission, Err(AdmissionError::Locked)));
             let admission_error =
@@ -79,23 +87,23 @@ impl SessionState {
                 result.map_err(|error| self.refuse_slot(slot, error))?;
             }
             if obstacle == SlotObstacle::Congested {
-                self.check_congested_wait(slot)?;
+                self.check_congested_wait()?;
             }
             let (pipeline, host) = self.borrow_pipeline();
             let (reason, interval) =
                 pipeline.decide_wait(&host, &mut wait, slot, obstacle, read_time())?;
             wait_for_wakeup(interval).await;
             // The oldest request executes first, so it is the one that must still be in time. A command
-            // on several slots may have executed in part, and a transaction has cost a round trip.
+            // on several slots may have executed in part.
             let is_queue_long = self.operation_scope == Some(SlotScope::One(slot))
-                && matches!(commands, [[_]])
+                && !commands.is_empty()
                 && ticket.as_ref().is_some_and(|ticket| ticket.is_slot_overloaded(read_time()));
             if reason == WaitReason::Congestion || is_queue_long {
                 self.report_congested_wait();
             }
             self.finish_wait(reason)?;
             if is_queue_long {
-                self.check_congested_wait(slot)?;
+                self.check_congested_wait()?;
             }
         }
     }

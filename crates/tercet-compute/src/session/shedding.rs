@@ -3,17 +3,23 @@
 use std::time::Duration;
 
 use tercet_cluster::LATE_DELAY;
-use tercet_commands::{CommandError, CommandResult, Handler, Refusal, resolve_command};
-use tercet_log::{Slot, Time};
-use tercet_pipeline::{Admission, QueuedInput};
+use tercet_commands::{
+    CommandError, CommandResult, CommandSpec, Handler, Refusal, resolve_command,
+};
+use tercet_log::Time;
+use tercet_pipeline::{Admission, QueuedInput, SlotScope};
 use tercet_resp::RequestParser;
 
 use super::parking::abandon_requests;
+use super::refusals::is_exec;
 use super::{Session, SessionState};
 use crate::event_loops::record_socket_wait;
 use crate::replication::read_time;
 use crate::statistics::Total;
 use crate::worker::LongTimeSlice;
+
+/// A longer pipeline is a bulk load, whose client wants every reply.
+const MAX_SHED_BYTES: usize = 128 << 10;
 
 /// Whether `input` must execute. It may end inside a request, so that the rest of its pipeline can be
 /// of any length, or have a CLIENT REPLY, which would suppress the refusals of the commands behind it.
@@ -31,6 +37,16 @@ fn is_exempt_from_shedding(mut input: &[u8]) -> bool {
     !input.is_empty()
 }
 
+/// What shedding does with an operation that waits for its slot.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PipelinePosition {
+    /// Nothing of its pipeline has executed, so all of that can be refused.
+    Start,
+    /// Its pipeline has begun to execute, which was wasted unless the rest is in time too.
+    Continuation,
+    Exempt,
+}
+
 impl Session {
     /// Call for each read of a client's socket. `is_drained` says that no input follows it.
     #[inline]
@@ -46,6 +62,7 @@ impl Session {
         let mut shedder = self.worker.load_shedder.borrow_mut();
         if let Some(state) = self.state.as_mut().filter(|_| is_idle) {
             state.send_time = shedder.estimate_send_time(input);
+            state.pipeline_send_time = state.send_time;
         }
         if queue_delay > LATE_DELAY && input.is_whole_backlog {
             let now = read_time();
@@ -163,20 +180,59 @@ impl Session {
 }
 
 impl SessionState {
-    /// Call each time that the uncommitted writes of others keep `slot` from admitting a write.
-    pub(super) fn check_congested_wait(&mut self, slot: Slot) -> CommandResult {
+    /// `earlier_count` requests of the same input precede the operation, or `None` if the input has not
+    /// found the connection idle.
+    #[inline]
+    pub(super) fn find_pipeline_position(
+        &self,
+        spec: &CommandSpec,
+        earlier_count: Option<usize>,
+        later_input: &[u8],
+    ) -> PipelinePosition {
+        let transaction = self.transaction.as_ref().filter(|_| is_exec(spec));
+        if earlier_count != Some(transaction.map_or(0, |queued| queued.commands.len() + 1)) {
+            return PipelinePosition::Continuation;
+        }
+        // Only a loop that sheds spends time on parsing ahead.
+        let is_sheddable = || {
+            self.worker.load_shedder.borrow().get_client_timeout().is_some()
+                && later_input.len() <= MAX_SHED_BYTES
+                && !is_exempt_from_shedding(later_input)
+        };
+        match self.watches.is_none() && (later_input.is_empty() || is_sheddable()) {
+            true => PipelinePosition::Start,
+            false => PipelinePosition::Exempt,
+        }
+    }
+
+    /// Whether the operation precedes the other waiters for its slot's lock.
+    #[inline]
+    pub(super) fn must_complete_pipeline(&mut self) -> bool {
+        let client_timeout = self.worker.load_shedder.borrow().get_client_timeout();
+        self.pipeline_position == PipelinePosition::Continuation
+            && client_timeout.is_some_and(|timeout| read_time() < self.pipeline_send_time + timeout)
+            && {
+                let (pipeline, host) = self.borrow_pipeline();
+                pipeline.may_shed(&host)
+            }
+    }
+
+    /// Call each time that the operation waits for the uncommitted writes of others, or for an overloaded slot.
+    pub(super) fn check_congested_wait(&mut self) -> CommandResult {
         let waiting_time = read_time().duration_since(self.send_time);
         let mut shedder = self.worker.load_shedder.borrow_mut();
-        let (is_single_request, statistics) = (self.is_single_request, self.worker.statistics);
+        let (position, statistics) = (self.pipeline_position, self.worker.statistics);
         let (pipeline, host) = self.borrow_pipeline();
-        if !(is_single_request
+        if !(position == PipelinePosition::Start
             && pipeline.may_shed(&host)
             && shedder.must_refuse_write(waiting_time))
         {
             return Ok(());
         }
         statistics.add(Total::ShedPipelines, 1);
-        Err(self.refuse_slot(slot, Refusal::Overloaded.into()))
+        let error = Refusal::Overloaded.into();
+        self.refuse_scope(Some(SlotScope::All), &error);
+        Err(error)
     }
 
     /// Call after each such wait.

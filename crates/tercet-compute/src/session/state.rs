@@ -16,6 +16,7 @@ use tercet_resp::Protocol;
 use super::memory_account::MemoryAccount;
 use super::replica_read::ReplicaSession;
 use super::reroute::Reroute;
+use super::shedding::PipelinePosition;
 use crate::acl::{Denial, User};
 use crate::clients::{Client, Login, Origin};
 use crate::commands::{Fence, QueuedTransaction, Watches};
@@ -95,8 +96,9 @@ pub(crate) struct SessionState<W = &'static Worker> {
     pub memory_account: Arc<MemoryAccount>,
     /// Set if the operation stopped before any write, and can start over once this is reserved.
     pub awaited_reply_bytes: Option<usize>,
-    /// The current operation is the connection's only request.
-    pub(super) is_single_request: bool,
+    pub(super) pipeline_position: PipelinePosition,
+    /// The `send_time` of the last input that found the connection idle.
+    pub(super) pipeline_send_time: Time,
     /// Covers the current operation's results, until its record has committed.
     pub working_memory: Option<Reservation>,
     /// When the current command was dispatched, an earlier reply was waiting for a commit.
@@ -132,7 +134,8 @@ impl SessionState {
             worker,
             memory_account: Arc::new(MemoryAccount::new(worker.node, client.clone())),
             awaited_reply_bytes: None,
-            is_single_request: false,
+            pipeline_position: PipelinePosition::Exempt,
+            pipeline_send_time: Time(0),
             working_memory: None,
             replica: ReplicaSession::from_role(client.endpoints.role),
             client,

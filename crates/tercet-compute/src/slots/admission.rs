@@ -186,6 +186,7 @@ impl Slots {
 
     /// [`Self::try_admit`] behind those who already wait for the lock. After [`AdmissionError::Locked`],
     /// call it again with the same `ticket` and `waker`. After any other result, drop the ticket.
+    /// A request that `is_urgent` precedes the waiters instead.
     #[inline]
     pub(crate) fn try_admit_in_order(
         &'static self,
@@ -194,16 +195,21 @@ impl Slots {
         arrival: ClockReading,
         waker: &Waker,
         ticket: &mut Option<LockTicket<'static>>,
+        is_urgent: bool,
     ) -> Result<LockedSlot, AdmissionError> {
         let queue = &self.lock_queues[usize::from(slot)];
+        let add_waiter = || match is_urgent {
+            true => queue.add_urgent_waiter(waker, read_time()),
+            false => queue.add_waiter(waker, read_time()),
+        };
         if (ticket.is_some() || !queue.may_bypass(read_time))
-            && !ticket.get_or_insert_with(|| queue.add_waiter(waker, read_time())).is_eligible()
+            && !ticket.get_or_insert_with(add_waiter).is_eligible()
         {
             return Err(self.get_lock_error(slot));
         }
         let result = self.try_admit(slot, access, arrival, waker);
         if matches!(result, Err(AdmissionError::Locked)) {
-            ticket.get_or_insert_with(|| queue.add_waiter(waker, read_time()));
+            ticket.get_or_insert_with(add_waiter);
         } else if let (Ok(_), Some(ticket)) = (&result, ticket) {
             ticket.record_admission(read_time());
         }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tercet_log::Time;
 
 /// A ticket may try the lock if its number exceeds the oldest one by less than this.
-const WINDOW_LENGTH: u64 = 8;
+const WINDOW_LENGTH: i64 = 8;
 /// New commands may take a free lock until the oldest ticket has this age. If they always queued, a
 /// queue of short commands would never drain.
 const BYPASS_DURATION: Duration = Duration::from_millis(50);
@@ -23,16 +23,16 @@ const MIN_OVERLOAD_DURATION: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 struct Waiters {
-    next_number: u64,
+    next_number: i64,
     /// With the end of each ticket's [`BYPASS_DURATION`].
-    wakers: BTreeMap<u64, (Waker, Time)>,
+    wakers: BTreeMap<i64, (Waker, Time)>,
     /// The first and the last of the latest admissions that followed each other without a gap.
     first_admission_time: Time,
     last_admission_time: Time,
 }
 
 impl Waiters {
-    fn get_window_end(&self) -> u64 {
+    fn get_window_end(&self) -> i64 {
         self.wakers.first_key_value().map_or(self.next_number, |first| *first.0) + WINDOW_LENGTH
     }
 }
@@ -55,6 +55,17 @@ impl LockQueue {
         self.bypass_end.store(waiters.wakers.values().next().map_or(Time(0), |first| first.1));
     }
 
+    /// Returns a ticket that precedes all others, and so is eligible until more such tickets displace it.
+    pub fn add_urgent_waiter(&self, waker: &Waker, now: Time) -> LockTicket<'_> {
+        let mut waiters = self.waiters.lock();
+        let Some((&first_number, &(_, bypass_end))) = waiters.wakers.first_key_value() else {
+            drop(waiters);
+            return self.add_waiter(waker, now);
+        };
+        waiters.wakers.insert(first_number - 1, (waker.clone(), bypass_end));
+        LockTicket { queue: self, number: first_number - 1 }
+    }
+
     /// `waker` is woken when the ticket becomes eligible.
     pub fn add_waiter(&self, waker: &Waker, now: Time) -> LockTicket<'_> {
         let mut waiters = self.waiters.lock();
@@ -69,7 +80,7 @@ impl LockQueue {
 /// A position in a [`LockQueue`]. It delays later ones, so its holder must wait for nothing but the lock.
 pub(crate) struct LockTicket<'a> {
     queue: &'a LockQueue,
-    number: u64,
+    number: i64,
 }
 
 impl LockTicket<'_> {
@@ -144,6 +155,17 @@ mod tests {
                 tickets[removal_count * step % 100] = None;
             }
         }
+    }
+
+    #[test]
+    fn urgent_ticket_displaces_the_last_eligible_one_until_it_is_dropped() {
+        let (queue, count) = (LockQueue::default(), Arc::new(WakeCount::default()));
+        let tickets = [(); 8].map(|()| queue.add_waiter(&count.clone().into(), Time(0)));
+        let urgent_ticket = queue.add_urgent_waiter(Waker::noop(), Time(1));
+        assert!(urgent_ticket.is_eligible() && tickets[6].is_eligible());
+        assert!(!tickets[7].is_eligible() && !queue.may_bypass(|| Time(0) + BYPASS_DURATION));
+        drop(urgent_ticket);
+        assert!(tickets[7].is_eligible() && count.0.load(Relaxed) == 1);
     }
 
     #[test]

@@ -202,6 +202,21 @@ fn requests_behind_a_slow_script_are_not_refused_although_others_give_up() {
 /// The loop reads each request at once, so the whole queue is that of the slot's lock.
 #[test]
 fn overloaded_slot_refuses_old_requests_and_serves_the_others_in_time() {
+    check_overloaded_slot(&["EVAL"]);
+}
+
+/// SADD is for another slot, which has no queue.
+#[test]
+fn overloaded_slot_refuses_whole_pipelines_and_completes_the_others_in_time() {
+    check_overloaded_slot(&["EVAL", "EVAL", "SADD", "EVAL"]);
+}
+
+#[test]
+fn overloaded_slot_refuses_old_transactions_and_serves_the_others_in_time() {
+    check_overloaded_slot(&["MULTI", "EVAL", "EXEC"]);
+}
+
+fn check_overloaded_slot(command_names: &[&str]) {
     let cluster = configure_single_node().threads(2).start();
     let address = &cluster.node(cluster.find_nodes(Role::Compute)[0]).address;
     let script = format!("{SLOW_SCRIPT} redis.call('SADD', KEYS[1], ARGV[1]) return 1");
@@ -214,14 +229,22 @@ fn overloaded_slot_refuses_old_requests_and_serves_the_others_in_time() {
             let mut open_connection = connection.take().unwrap_or_else(connect);
             open_connection.set_timeout(CLIENT_TIMEOUT);
             let (id, mut request) = (format!("{client_index}:{number}"), Vec::new());
-            encode_request(&mut request, &["EVAL", &script, "1", "set", &id]);
+            for &name in command_names {
+                match name {
+                    "EVAL" => encode_request(&mut request, &[name, &script, "1", "set", &id]),
+                    "SADD" => encode_request(&mut request, &[name, "other", &id]),
+                    _ => encode_request(&mut request, &[name]),
+                }
+            }
             open_connection.send_raw(&request).unwrap();
-            let Ok(reply) = open_connection.receive() else { continue };
+            let replies = command_names.iter().map(|_| open_connection.receive());
+            let Ok(replies) = replies.collect::<Result<Vec<_>, _>>() else { continue };
             connection = Some(open_connection);
-            if reply.as_error() == Some("TRYAGAIN The node is overloaded") {
+            let errors = Vec::from_iter(replies.iter().filter_map(Value::as_error));
+            if errors.contains(&"TRYAGAIN The node is overloaded") {
                 refused_ids.push(id);
                 counts.refused.fetch_add(1, Relaxed);
-            } else if reply.as_error().is_none() && counts.refused.load(Relaxed) > 0 {
+            } else if errors.is_empty() && counts.refused.load(Relaxed) > 0 {
                 counts.executed.fetch_add(1, Relaxed);
             }
         }
@@ -233,9 +256,11 @@ fn overloaded_slot_refuses_old_requests_and_serves_the_others_in_time() {
         BTreeSet::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()))
     });
     assert!(is_done(), "{:?} executed, {:?} refused", counts.executed, counts.refused);
-    let members = cluster.connect().call_until_success(["SMEMBERS", "set"]);
-    for member in members.as_array().unwrap() {
-        assert!(!refused_ids.contains(member.as_str().unwrap()), "{member:?} was refused");
+    for key in ["set", "other"] {
+        let members = cluster.connect().call_until_success(["SMEMBERS", key]);
+        for member in members.as_array().unwrap() {
+            assert!(!refused_ids.contains(member.as_str().unwrap()), "{member:?} was refused");
+        }
     }
 }
 
