@@ -49,13 +49,16 @@ impl Disk {
             scrub: config.scrub_rate.as_u64() as f64,
             core_count: thread::available_parallelism().map_or(1, usize::from) as f64,
         };
+        let bulk_reads: [OnceLock<_>; Flow::COUNT] = Default::default();
+        // A family without a sample is not exported.
+        bulk_reads[Flow::Scrub.get_index()].get_or_init(|| (Flow::Scrub, Default::default()));
         Self {
             scheduler: Mutex::new(DiskScheduler::new(limits, read_clock())),
             turns: Default::default(),
             read_turns: Default::default(),
             copy_step_turns: FairMutex::default(),
             failed_check_count: AtomicU32::new(0),
-            bulk_reads: Default::default(),
+            bulk_reads,
         }
     }
 
