@@ -50,3 +50,27 @@ write acknowledged, since replicas also tell it of the fence unasked. For the sa
 
 A complete run of `--processes` reported `NotLinearizable` for the second acknowledgement and the stale-disk
 check, and only a node's panic for truncation. With the lease ignored, storage rejected 300 appends.
+
+## The liveness check
+
+**Problem.** Several outages passed every seed, because the last check only waited for commits. Its first extension trusted the nodes' reports, and looked only at the sampled slots.
+No learner ever reported the other slots, so each replica change stayed pending for good, and storage was never balanced again.
+
+Those slots now move with their range, so the status's own verdict can be required. The check also inspects the successors' tables, and watches every followed table during the faults.
+
+| Mechanism removed | Failed seeds |
+|---|---|
+| An assigned slot's own goal | 22 of the first 200 |
+| An absent successor keeps its tables | 20 of the first 643 |
+| A degraded node recovers | 20 of the first 1,108 |
+| A change that blocks a repair is cancelled | 20 of the first 1,858 |
+| Balancing resumes after a replica change | 5 of 2,000 |
+| A successor checks its keys after a write | 3 of 2,000 |
+| Lists are sent again to a restarted or new replica; a release times out; a claim gets a new epoch | None. Another timer does the same within the bound |
+| The departure marker; a learner's copy after a restart; the order of zones | None. Random faults rarely meet a return, so scripts cover those |
+| The size ratio of a followed key; large keys across a flush | None. The simulated keys are too small |
+
+It found [a cluster-wide outage](fixes/old-disk-starts-recovery.md), and two ways to a cold takeover ([one](fixes/successor-misses-recreated-key.md), [two](fixes/superseded-claim-drops-table.md)).
+
+**Wrong guesses.** That a key which exists at two LSNs stayed between them: one record can flush and write it. That a list counts once it is read: it counts when its listing ends.
+That each hot key must be held: with thresholds of 32 bytes, a read finds keys large that no listing does. That a valid lease shows service: a lost packet ends it briefly, so the loss of packets now ends with the faults.

@@ -224,6 +224,55 @@ const MUTATIONS: &[Mutation] = &[
         original: "host.is_within_lease(start, answer.probe_time)",
         replacement: "true",
     },
+    Mutation {
+        name: "liveness: goal of an assigned slot",
+        scenario: None,
+        path: "tercet-residency/src/lifecycle/tables.rs",
+        original: "old_goal.map(|_| Goal::Assigned)",
+        replacement: "old_goal",
+    },
+    Mutation {
+        name: "liveness: tables of an absent successor",
+        scenario: None,
+        path: "tercet-residency/src/lifecycle/tables.rs",
+        original: "self.scheduler.get_roles().is_regular_slot(slot)",
+        replacement: "false",
+    },
+    Mutation {
+        name: "liveness: table of a superseded claim",
+        scenario: None,
+        path: "tercet-residency/src/load/log.rs",
+        original: "|_, destination| !destination.is_cancelled()",
+        replacement: "|_, _| true",
+    },
+    Mutation {
+        name: "liveness: check of hot keys after a write",
+        scenario: None,
+        path: "tercet-residency/src/scheduler/mod.rs",
+        original: "count > 0.0 &&",
+        replacement: "false &&",
+    },
+    Mutation {
+        name: "liveness: cancellation for a repair",
+        scenario: None,
+        path: "tercet-cluster/src/planner/replicas.rs",
+        original: "(blocks_repair ||",
+        replacement: "(false ||",
+    },
+    Mutation {
+        name: "liveness: balancing after a replica change",
+        scenario: None,
+        path: "tercet-cluster/src/planner/replicas.rs",
+        original: "self.balanced_nodes.clear();",
+        replacement: "",
+    },
+    Mutation {
+        name: "liveness: recorded return of an old disk",
+        scenario: None,
+        path: "tercet-storage/src/node/recovery.rs",
+        original: "!has_recorded_return(&learner_epochs, slot, log)",
+        replacement: "true",
+    },
 ];
 
 /// Makes a compute node believe in its lease forever, and learn of a fence only by appending.
@@ -251,9 +300,20 @@ const IGNORED_LEASE: [Mutation; 3] = [
     },
 ];
 
-/// The starts of the simulator's messages. A lack of progress is the weakest, so it is last.
-const VIOLATION_PREFIXES: [&str; 9] =
-    ["P1:", "P1 or P3:", "P2:", "I4:", "I5 or I6:", "I10:", "I13:", "Expiry:", "P5:"];
+/// The starts of the simulator's messages. Those of a lack of progress are the weakest, so they are last.
+const VIOLATION_PREFIXES: [&str; 11] = [
+    "P1:",
+    "P1 or P3:",
+    "P2:",
+    "I4:",
+    "I5 or I6:",
+    "I10:",
+    "I13:",
+    "Expiry:",
+    "Warmth:",
+    "P5:",
+    "Liveness:",
+];
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -342,7 +402,9 @@ fn run_cargo(workspace: &Path, arguments: &str, last_argument: &str) -> Result<(
 /// Returns an invariant that the random seeds report as violated, and one that the scripts do.
 fn run_simulator(workspace: &Path) -> Result<Vec<String>> {
     let mut findings = Vec::new();
-    for module in ["seeds", "recovery", "replica_reads", "returning_members", "stopped_clocks"] {
+    for module in
+        ["seeds", "recovery", "replica_reads", "returning_members", "stopped_clocks", "warmth"]
+    {
         let (_, report) =
             run_cargo(workspace, "test -p tercet-sim --test simulation", &format!("{module}::"))?;
         let prefix = VIOLATION_PREFIXES.into_iter().find(|prefix| report.contains(prefix));

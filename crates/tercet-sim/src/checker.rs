@@ -1,11 +1,15 @@
 //! The one true history of each slot, against which every node is checked. A violation panics.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use tercet_data::SlotTable;
+use tercet_data::effect::{EffectClass, decode_effects};
 use tercet_log::durable::LogState;
+use tercet_log::message::HotKeyList;
 use tercet_log::{Epoch, LogPosition, Lsn, Record, Slot};
 
+use crate::compute::{KeySet, find_listed_keys, select_keys};
 use crate::workload::{StateDigest, create_table, hash_value};
 
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +35,8 @@ struct SlotHistory {
     visible_lsn: Lsn,
     /// Records with the time of a clock that had stopped, which their owner must withdraw.
     misdated: Vec<LogPosition>,
+    /// The last list that the latest owner has published.
+    hot_keys: (Epoch, KeySet),
 }
 
 #[derive(Default)]
@@ -156,6 +162,36 @@ impl Checker {
     /// The state at a committed `lsn`.
     pub fn get_digest(&mut self, slot: Slot, lsn: Lsn) -> StateDigest {
         self.get_committed(slot, lsn).map(|entry| entry.digest).unwrap_or_default()
+    }
+
+    /// The keys that exist at all of the committed `lsns`, and that no record between them has cleared.
+    pub fn find_existing_keys(&mut self, slot: Slot, lsns: RangeInclusive<Lsn>) -> KeySet {
+        let entries = Vec::from_iter(lsns.map(|lsn| self.get_committed(slot, lsn)));
+        let records = &self.get_history(slot).records;
+        let records =
+            entries.iter().skip(1).flatten().filter_map(|entry| records.get(&entry.position));
+        let is_cleared = (records.flat_map(|record| decode_effects(record.payload())))
+            .any(|effect| effect.is_ok_and(|effect| effect.class() == EffectClass::Clear));
+        let has_key = |index: usize| {
+            entries.iter().all(|entry| entry.is_some_and(|entry| entry.digest[index] != 0))
+        };
+        if is_cleared { 0 } else { select_keys(has_key) }
+    }
+
+    pub fn has_epoch_after(&mut self, slot: Slot, epoch: Epoch) -> bool {
+        self.get_history(slot).committed.last().is_some_and(|entry| entry.position.epoch > epoch)
+    }
+
+    pub fn record_hot_keys(&mut self, list: &HotKeyList) {
+        let hot_keys = &mut self.get_history(list.slot).hot_keys;
+        if hot_keys.0 <= list.epoch {
+            *hot_keys = (list.epoch, find_listed_keys(list));
+        }
+    }
+
+    pub fn get_hot_keys(&mut self, slot: Slot, epoch: Epoch) -> KeySet {
+        let (list_epoch, keys) = self.get_history(slot).hot_keys;
+        if list_epoch == epoch { keys } else { 0 }
     }
 
     /// A fully resident table at a committed `lsn`.

@@ -17,6 +17,7 @@ mod progress;
 mod report;
 mod runner;
 mod simulation;
+mod stability;
 mod storage;
 mod workload;
 
@@ -33,6 +34,11 @@ pub use simulation::Simulation;
 
 pub const DEFAULT_FAULT_DURATION: Duration = Duration::from_secs(8);
 
+const STABLE_DURATION: Duration = Duration::from_secs(1);
+/// One of this many seeds must stay stable for longer than the planner waits before it balances.
+const LONG_STABILITY_INTERVAL: u64 = 32;
+const LONG_STABLE_DURATION: Duration = Duration::from_secs(70);
+
 /// Starts a random cluster, injects faults for `fault_duration`, and checks that it recovers.
 pub fn run_seed(seed: u64, fault_duration: Duration) -> Statistics {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
@@ -44,7 +50,8 @@ pub fn run_seed(seed: u64, fault_duration: Duration) -> Statistics {
 
     let max_recovery_time = simulation.wait_for_writes();
     simulation.verify_replicas();
-    simulation.verify_stability();
+    let is_long = seed.is_multiple_of(LONG_STABILITY_INTERVAL);
+    simulation.verify_stability(if is_long { LONG_STABLE_DURATION } else { STABLE_DURATION });
 
     for storage in simulation.storage_hosts.values() {
         storage.collect_statistics(&mut simulation.context);

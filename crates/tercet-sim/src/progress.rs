@@ -1,11 +1,8 @@
 //! What must hold once faults have stopped.
 
-use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use tercet_cluster::status::NodeState;
-use tercet_cluster::{ClientCommand, ClusterStatus, Command, Placement};
 use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadRequest, ReadTarget};
 use tercet_log::{Epoch, HashRange, NodeId, Slot};
 use tercet_simdisk::SimulatedFileSystem;
@@ -19,7 +16,6 @@ use crate::workload::{compute_digest, create_table};
 /// The limit of P5.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
-const STABLE_DURATION: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 fn read_items(node: &StorageNode<SimulatedFileSystem>, operation: ReadOperation) -> Vec<ReadItem> {
@@ -37,21 +33,6 @@ fn read_items(node: &StorageNode<SimulatedFileSystem>, operation: ReadOperation)
         },
     );
     items
-}
-
-/// The status's own verdict also covers the slots outside the sample, which no node moves.
-fn is_settled(status: &ClusterStatus, placement: &Placement) -> bool {
-    let mut replicas =
-        status.storage_nodes.iter().filter(|node| placement.replicas.contains(&node.id));
-    placement.is_claimed()
-        && placement.assigned_owner.node == placement.preferred_node
-        && placement.handoff.is_none()
-        && placement.replica_change.is_none()
-        && replicas.all(|node| {
-            node.state == NodeState::Up && node.stale_slot_count + node.lagging_slot_count == 0
-        })
-        && status.compute_nodes.iter().all(|node| node.state == NodeState::Up)
-        && status.awaited_hot_key_count + status.cold_large_key_count == 0
 }
 
 impl Simulation {
@@ -94,43 +75,6 @@ impl Simulation {
                     self.describe_slot(slot)
                 );
                 self.run_for(POLL_INTERVAL);
-            }
-        }
-    }
-
-    /// Ends the drains of compute nodes, and waits until no slot has moved for [`STABLE_DURATION`], while
-    /// each is served by its preferred node, has three current replicas, and has a warm successor.
-    pub fn verify_stability(&mut self) {
-        let nodes = self.topology().compute_nodes.iter().filter(|(_, node)| node.is_draining);
-        let commands = nodes
-            .map(|(&node, _)| ClientCommand::SetDraining {
-                node,
-                incarnation: None,
-                is_draining: false,
-            })
-            .map(Command::Client)
-            .collect();
-        self.controller.apply_commands(&mut self.context, commands);
-        let deadline = self.context.now + CONVERGENCE_TIMEOUT;
-        let (mut placements, mut stable_time) = (BTreeMap::new(), self.context.now);
-        while self.context.now < stable_time + STABLE_DURATION {
-            self.run_for(POLL_INTERVAL);
-            let status = self.controller.get_status();
-            for &slot in &self.slots {
-                let placement =
-                    *self.topology().slots.get(slot).expect("the cluster is bootstrapped");
-                let has_moved =
-                    placements.insert(slot, placement).is_some_and(|old| old != placement);
-                if has_moved
-                    || !status.as_ref().is_some_and(|status| is_settled(status, &placement))
-                {
-                    assert!(
-                        self.context.now < deadline,
-                        "slot {slot} does not become stable\n{}\n{status:?}",
-                        self.describe_slot(slot)
-                    );
-                    stable_time = self.context.now;
-                }
             }
         }
     }

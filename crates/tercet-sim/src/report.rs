@@ -10,12 +10,16 @@ macro_rules! define_statistics {
             $(pub $counter: u64,)*
             /// The longest time from the end of the last fault until every slot committed a write.
             pub max_recovery_time: Duration,
+            /// The longest time from the convergence of the replicas until the cluster was stable.
+            pub max_stabilization_time: Duration,
         }
 
         impl Statistics {
             pub fn merge(&mut self, other: &Self) {
                 $(self.$counter += other.$counter;)*
                 self.max_recovery_time = self.max_recovery_time.max(other.max_recovery_time);
+                self.max_stabilization_time =
+                    self.max_stabilization_time.max(other.max_stabilization_time);
             }
 
             pub fn list_counters(&self) -> Vec<(&'static str, u64)> {
@@ -43,6 +47,8 @@ define_statistics!(
     misdated_epochs,
     loads,
     followed_batches,
+    data_reads,
+    warm_successors,
     warm_claims,
     published_hot_key_lists,
     hot_key_reads,
@@ -80,6 +86,7 @@ impl fmt::Display for Statistics {
         for (name, value) in self.list_counters() {
             writeln!(formatter, "{name:<28} {value}")?;
         }
-        write!(formatter, "{:<28} {:.2?}", "max_recovery_time", self.max_recovery_time)
+        writeln!(formatter, "{:<28} {:.2?}", "max_recovery_time", self.max_recovery_time)?;
+        write!(formatter, "{:<28} {:.2?}", "max_stabilization_time", self.max_stabilization_time)
     }
 }

@@ -30,6 +30,18 @@ pub struct Hosting {
     pub incarnation: Incarnation,
 }
 
+/// Whether the controllers have made the node a learner of `slot` since the last promise in `log`.
+/// See [`Replica::set_learner_epochs`].
+pub fn has_recorded_return(
+    learner_epochs: &[(SlotRange, Epoch)],
+    slot: Slot,
+    log: &LogState,
+) -> bool {
+    let index = learner_epochs.partition_point(|(range, _)| range.last < slot);
+    let entry = learner_epochs.get(index);
+    entry.is_some_and(|&(range, epoch)| range.contains(slot) && epoch >= log.promised_epoch)
+}
+
 /// Hostings without their owners, as maximal ranges.
 pub(super) type Layout = Vec<(SlotRange, ReplicaRole, Vec<NodeId>)>;
 
@@ -141,11 +153,8 @@ impl Replica {
             ReplicaRole::Member => {
                 let was_learner = previous_role.is_some()
                     || (!self.has_topology && state.has_learner_copy(hosting.epoch));
-                let index = self.learner_epochs.partition_point(|(range, _)| range.last < slot);
                 let is_return_recorded =
-                    self.learner_epochs.get(index).is_some_and(|&(range, epoch)| {
-                        range.contains(slot) && epoch >= state.log.promised_epoch
-                    });
+                    has_recorded_return(&self.learner_epochs, slot, &state.log);
                 if !self.has_topology && self.boots.is_stale(slot) {
                     state.trust = Trust::Stale;
                 } else if state.is_promise_revoked()

@@ -31,7 +31,7 @@ pub use boot::BootHistory;
 pub use catch_up::{CopyId, SnapshotEnd};
 pub use disk_space::DiskSpace;
 pub use failure_detector::{FailureDetector, HealthView};
-pub use hosting::{Hosting, ReplicaRole, ReplicaStatus};
+pub use hosting::{Hosting, ReplicaRole, ReplicaStatus, has_recorded_return};
 pub use silent_owners::{Admission, SilentOwners};
 use tercet_prefetch::Lookahead;
 

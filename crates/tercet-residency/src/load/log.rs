@@ -142,6 +142,8 @@ impl<H: Host> Run<'_, H> {
     }
 
     fn take_tables(&mut self, followed: &mut Followed, positions: &BTreeMap<Slot, LogPosition>) {
+        // A later claim, or a successor, needs the table of a cancelled one.
+        followed.retain(|_, destination| !destination.is_cancelled());
         followed.retain(|slot, destination| {
             let report = match get_follower(destination).take_table(positions[slot]) {
                 Ok(None) => return true,

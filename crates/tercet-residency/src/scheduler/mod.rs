@@ -357,6 +357,9 @@ impl LoadScheduler {
                     if let Some(old) = &entry.listing {
                         let count = listing.position.lsn.saturating_sub(old.position.lsn) as f32;
                         entry.write_rate += (count - entry.write_rate) * WRITE_RATE_SMOOTHING;
+                        // A write can create a listed key that a load found absent, or clear the table.
+                        entry.hot_keys.is_check_due |=
+                            count > 0.0 && entry.hot_keys.selection.count_keys() > 0;
                     }
                     entry.hot_keys.is_check_due |=
                         entry.get_follower().is_some_and(|follower| follower.has_fetched_keys());

@@ -381,6 +381,25 @@ fn successor_leaves_a_replica_that_lacks_what_another_has_listed() {
     }
 }
 
+#[test]
+fn successor_checks_an_unchanged_list_again_only_after_a_write() {
+    for (lsn, expected) in [(0, false), (1, true)] {
+        let mut scheduler = create_loaded_scheduler(&[Goal::Successor]);
+        scheduler.entries.get_mut(0).unwrap().hot_keys.is_check_due = false;
+        let destination = scheduler.entries[0].destination.clone();
+        let work = Work::List { has_hot_keys: true, checks_lag: false };
+        scheduler
+            .push_load(Time(0), Load::new(work, vec![destination.clone()], Priority::SuccessorKey));
+        let load = scheduler.queue.start_loads(Time(0), 0).pop().unwrap();
+        let position = LogPosition { lsn, ..LogPosition::default() };
+        let reports =
+            vec![(destination, Report::Listed(Listing { position, ..Listing::default() }))];
+        let (next_loads, sweep_summary) = Default::default();
+        scheduler.handle_outcome(Time(0), Outcome { load, reports, next_loads, sweep_summary });
+        assert_eq!(scheduler.entries[0].hot_keys.is_check_due, expected, "LSN {lsn}");
+    }
+}
+
 /// Gives `slot` a followed table with all of its hot keys, and returns a limit of which they take 70%.
 pub(crate) fn add_warm_table(scheduler: &mut LoadScheduler, slot: Slot) -> u64 {
     let (goal, replicas) = (scheduler.get_goal(slot).unwrap(), [1, 2, 3].map(NodeId));

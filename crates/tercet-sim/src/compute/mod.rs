@@ -7,6 +7,7 @@ mod links;
 mod reads;
 mod replica_reads;
 mod report;
+mod retention;
 mod tables;
 
 use std::collections::BTreeMap;
@@ -31,6 +32,8 @@ use self::leases::WaitingRead;
 use self::links::Link;
 use self::reads::{FetchToken, PendingRead};
 use self::replica_reads::ReplicaReads;
+use self::retention::Retention;
+pub use self::retention::{KeySet, find_listed_keys, select_keys};
 use self::tables::Operation;
 use crate::config::Config;
 use crate::context::{Context, HostId, Timer, ZONE_NAMES};
@@ -38,6 +41,7 @@ use crate::controller::Session;
 use crate::network::{Packet, Socket};
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+const AMPLE_MEMORY_BYTES: u64 = 1 << 30;
 
 struct OwnedSlot {
     claim: Claim,
@@ -79,6 +83,9 @@ pub struct ComputeProcess {
     storage_clocks: StorageClocks,
     waiting_reads: Vec<WaitingRead>,
     replica_reads: ReplicaReads,
+    retentions: BTreeMap<Slot, Retention>,
+    /// Those that a read has ever reported as large.
+    large_keys: BTreeMap<Slot, KeySet>,
     /// For the slots whose time has jumped ahead, the last record that may have the earlier time.
     misdated_positions: BTreeMap<Slot, LogPosition>,
     links: BTreeMap<NodeId, Link>,
@@ -129,6 +136,8 @@ impl ComputeProcess {
             storage_clocks: StorageClocks::default(),
             waiting_reads: Vec::new(),
             replica_reads: ReplicaReads::default(),
+            retentions: BTreeMap::new(),
+            large_keys: BTreeMap::new(),
             misdated_positions: BTreeMap::new(),
             links: BTreeMap::new(),
             slots: BTreeMap::new(),
@@ -253,7 +262,7 @@ impl ComputeProcess {
         let mut shared = self.shared.lock();
         shared.large_key_bytes = context.choose(&[32, 256, 1 << 20]);
         shared.access_clock_rate = context.choose(&[1, 100, 5000]);
-        shared.memory.limit_bytes = context.choose(&[10 << 10, 1 << 30]);
+        shared.memory.limit_bytes = context.choose(&[10 << 10, AMPLE_MEMORY_BYTES]);
         (self.node, self.lifecycle) = (node, Some(Lifecycle::new(node, self.incarnation, config)));
     }
 
@@ -277,6 +286,7 @@ impl ComputeProcess {
                 break;
             }
         }
+        self.check_followed_tables(context, config);
         self.send_messages(context);
         self.advance_replica_reads(context);
         let deadline = self.writer.next_timeout().min(self.get_lifecycle().next_timeout());
@@ -311,6 +321,8 @@ impl ComputeProcess {
             }
             Event::Recovered { slot, epoch, adopted } => {
                 self.get_lifecycle().handle_recovered(slot, epoch, adopted);
+                let now = context.read_clock(self.host);
+                self.retentions.entry(slot).or_default().recovery = Some((epoch, now));
                 self.renew_leases(context);
             }
             Event::StatusChanged { slot, epoch, status: SlotStatus::Fenced } => {

@@ -83,7 +83,11 @@ impl ComputeProcess {
             let (class, operation, idle_timeout) =
                 (request.class, request.operation, request.idle_timeout);
             match &operation {
-                ReadOperation::PublishHotKeys { .. } => {
+                ReadOperation::PublishHotKeys { lists, .. } => {
+                    for list in lists {
+                        context.checker.record_hot_keys(list);
+                        self.observe_list(list);
+                    }
                     context.statistics.published_hot_key_lists += 1
                 }
                 ReadOperation::ScanRanges { .. } => context.statistics.hot_key_reads += 1,
@@ -191,6 +195,7 @@ impl ComputeProcess {
             PendingRead::Fetch(node) => self.fetcher.handle_response(now, *node, response),
             PendingRead::Stream { items, idle_timeout, deadline } => {
                 *deadline = now + *idle_timeout;
+                response.items.iter().for_each(|item| self.observe_read_item(item));
                 let end = is_last.then_some(None);
                 for item in response.items.into_iter().map(Some).chain(end) {
                     push_item(items, Ok(item));

@@ -127,6 +127,9 @@ impl ComputeProcess {
         log: LogPosition,
         operation: Operation,
     ) {
+        if let Operation::Table(TableOperation::Install(Some(table))) = &operation {
+            self.check_claimed_table(context, slot, table, log);
+        }
         let lifecycle = self.lifecycle.as_mut().expect("only a registered node has slots");
         let HostState { tables, access_time_ms, large_key_bytes, .. } = &mut *self.shared.lock();
         let owned = self.slots.get_mut(&slot).filter(|owned| owned.claim.epoch == log.epoch);

@@ -235,7 +235,8 @@ impl StorageHost {
                 self.register_disk(context, disk, true);
             }
             (State::Registering { disk, .. }, Some(CommandOutput::Registered { node, .. })) => {
-                disk.check_topology(node, &topology).expect("the controller loses no change");
+                disk.check_topology(node, &topology)
+                    .expect("Liveness: the controller has lost no change");
                 let (node, writer) = StorageNode::start(*disk, node, &topology, now);
                 if self.trusts_disk && node.accepts_trust() {
                     node.trust_disk();

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
+use tercet_cluster::Topology;
 use tercet_engine::Result;
-use tercet_log::Time;
 use tercet_log::message::{
     Hello, LeaseRequest, ReadOperation, ReadResponse, ReplicaMessage, WriterMessage,
 };
 use tercet_log::replica::Admission;
+use tercet_log::{Slot, SlotRange, Time};
 use tercet_simdisk::SimulatedFileSystem;
 use tercet_storage::node::{
     BatchOutcome, BatchWriter, CopyReceiver, FragmentAssembler, FragmentError, StorageNode,
@@ -33,6 +34,8 @@ pub struct StorageProcess {
     writer: BatchWriter<SimulatedFileSystem>,
     is_writing: bool,
     max_disk_latency: Duration,
+    /// The sampled slots.
+    slots: Vec<Slot>,
 
     lease_sockets: BTreeMap<Socket, Hello>,
     confirmation_sockets: BTreeMap<Socket, Hello>,
@@ -83,6 +86,7 @@ impl StorageProcess {
             writer,
             is_writing: false,
             max_disk_latency: config.max_disk_latency,
+            slots: config.iter_sampled_slots(SlotRange::ALL).collect(),
 
             lease_sockets: BTreeMap::new(),
             confirmation_sockets: BTreeMap::new(),
@@ -149,9 +153,31 @@ impl StorageProcess {
     }
 
     fn send_report(&self, context: &mut Context, session: &Session) {
-        let report = self.node.build_report(context.read_clock(self.host));
+        let mut report = self.node.build_report(context.read_clock(self.host));
+        report.learner_ready = self.add_unsampled_slots(&report.learner_ready, &session.topology);
         session.send(context, Packet::StorageReport(self.node.id(), Arc::new(report)));
         context.set_deadline(self.host, self.node.get_report_time());
+    }
+
+    /// The slots without logs are copied together with the sampled slots of their range.
+    fn add_unsampled_slots(
+        &self,
+        ready_slots: &[SlotRange],
+        topology: &Topology,
+    ) -> Vec<SlotRange> {
+        let is_ready = |slot: &Slot| ready_slots.iter().any(|range| range.contains(*slot));
+        let ranges = (topology.slots)
+            .project(|placement| (placement.get_learner() == Some(self.node.id())).then_some(()));
+        let find_ready_parts = |(range, ()): (SlotRange, ())| match self
+            .slots
+            .iter()
+            .filter(|&&slot| range.contains(slot))
+            .all(is_ready)
+        {
+            true => vec![range],
+            false => ready_slots.iter().filter_map(|ready| ready.intersect(range)).collect(),
+        };
+        ranges.into_iter().flat_map(find_ready_parts).collect()
     }
 
     pub fn handle_packet(
@@ -270,10 +296,18 @@ impl StorageProcess {
                     node.read_recent_log(request.request_id, starts, *includes_uncommitted);
                 context.send(socket, Packet::ReadResponse(response));
             }
-            Packet::ReadRequest(request) => node.serve_read(&request, &mut |response| {
-                send_items_separately(context, socket, response);
-                ControlFlow::Continue(())
-            }),
+            Packet::ReadRequest(request) => {
+                let is_data_read = request.operation.get_scan_targets().is_some()
+                    || matches!(
+                        request.operation,
+                        ReadOperation::Fetch { .. } | ReadOperation::ScanRanges { .. }
+                    );
+                context.statistics.data_reads += u64::from(is_data_read);
+                node.serve_read(&request, &mut |response| {
+                    send_items_separately(context, socket, response);
+                    ControlFlow::Continue(())
+                });
+            }
             packet if self.copies.contains_key(&socket) => {
                 self.handle_copy_packet(context, socket, packet)?
             }

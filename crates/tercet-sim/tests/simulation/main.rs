@@ -7,3 +7,4 @@ mod replica_reads;
 mod returning_members;
 mod seeds;
 mod stopped_clocks;
+mod warmth;

@@ -9,6 +9,7 @@ use tercet_log::Slot;
 use tercet_sim::{Config, Fault, HostId, Simulation};
 
 const SLOT: Slot = 0;
+const CONTROLLER: HostId = 0;
 const FORMER_MEMBER: HostId = 1;
 const B: HostId = 2;
 const C: HostId = 3;
@@ -108,5 +109,22 @@ fn learner_that_restarts_during_its_switch_votes_after_the_loss_of_another_zone(
         restart_former_member(&mut cluster, restart_count);
         cluster.wait_for_writes();
         cluster.verify_replicas();
+    }
+}
+
+#[test]
+fn disk_from_before_the_return_is_rebuilt_although_no_mark_shows_its_rollback() {
+    for seed in 0..3 {
+        let (mut cluster, _) = move_slot_away(seed);
+        cluster.inject_fault(FORMER_MEMBER, Fault::DiskCopy, Duration::ZERO);
+        start_return(&mut cluster);
+        wait_for_membership(&mut cluster, FORMER_MEMBER);
+        // The leader has not stored the node's latest mark yet.
+        cluster.inject_fault(CONTROLLER, Fault::Kill, SECOND / 10);
+        cluster.inject_fault(FORMER_MEMBER, Fault::Rollback, SECOND / 10);
+        cluster.run_for(SECOND);
+        cluster.wait_for_writes();
+        cluster.verify_replicas();
+        cluster.verify_stability(SECOND);
     }
 }

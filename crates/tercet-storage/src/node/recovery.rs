@@ -7,7 +7,7 @@ use tercet_cluster::{ClusterId, DiskInventory, Placement, StorageRegistration, T
 use tercet_engine::fs::{FileSystem, read_checked_file};
 use tercet_engine::{Engine, EngineError, LogWriter, Result, is_engine_file};
 use tercet_log::durable::LogState;
-use tercet_log::replica::BootHistory;
+use tercet_log::replica::{BootHistory, has_recorded_return};
 use tercet_log::{DiskMark, Epoch, Incarnation, NodeId, Slot, SlotRange};
 
 use super::NodeOptions;
@@ -124,15 +124,19 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
     /// Fails if the disk has an epoch that `topology`, read after the registration, has not
     /// assigned. Following such a topology would delete slots that have since moved to this node.
     pub fn check_topology(&self, id: NodeId, topology: &Topology) -> anyhow::Result<()> {
-        let mut result = Ok(());
+        let (mut result, learner_epochs) = (Ok(()), topology.list_learner_epochs(id));
         for slot in self.options.slot_ranges.iter().flat_map(|range| range.iter()) {
-            let LogState { promised_epoch, last_lsn, .. } = self.engine.get_log_state(slot);
+            let log @ LogState { promised_epoch, last_lsn, .. } = &self.engine.get_log_state(slot);
             let placement = topology.slots.get(slot);
             let epoch =
                 placement.map(|placement| placement.assigned_owner.epoch).unwrap_or_default();
             let reserved_count = placement.map_or(0, |_| topology.get_reserved_epoch_count());
             if promised_epoch.0.saturating_sub(epoch.0) <= reserved_count {
-                if result.is_ok() && placement.is_some_and(|p| self.has_given_away(id, slot, p)) {
+                // After a recorded return, it is the disk that has lost changes.
+                if result.is_ok()
+                    && placement.is_some_and(|p| self.has_given_away(id, slot, p))
+                    && !has_recorded_return(&learner_epochs, slot, log)
+                {
                     result = Err(anyhow::anyhow!(
                         "the controllers have lost changes: slot {slot} has left this disk, but \
                          their topology has it here; read docs/controller.md"
@@ -145,7 +149,7 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
                  disk, but {epoch} in their topology; start the controller that has the newest disk"
             );
             anyhow::ensure!(
-                last_lsn == 0 || placement.is_some_and(|placement| placement.is_hosted_by(id)),
+                *last_lsn == 0 || placement.is_some_and(|placement| placement.is_hosted_by(id)),
                 "{description}. They do not know that the slot has moved here, and its former \
                  replicas may be empty, so read docs/controller.md before any --accept-data-loss"
             );
