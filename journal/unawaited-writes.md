@@ -18,6 +18,8 @@ The table gives the runs with a reordered write, of 500 in the seeded test. Each
 | StackExchange.Redis | 220 | 141 | It is told of a move while the former owner's connection waits for another slot's handoff |
 | ioredis, single commands | 8 | 6 | The second race. It gets no hold |
 
+The owner now also [fails an overtaken write](overtaken-writes.md), which covers what remains in this table.
+
 ## Options not taken
 
 - **Asking the former owner** whether it has forwarded all that it has read. That would replace the timer by an event, but needs a message, and an index of connections by client address.

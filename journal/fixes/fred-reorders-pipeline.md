@@ -13,4 +13,4 @@
   That delay was reproduced, but the one reordering was not traced. With a request every 5 ms, the longest in 12 moves
   took 330 to 690 ms afterwards, and 290 to 540 ms before, in two runs each on a loaded machine.
 - **Tests.** `pipeline_end::fred_gets_the_redirects_of_a_pipeline_together`, `withheld_reply_does_not_delay_the_next_segment_of_a_client_with_nagles_algorithm`.
-  In `pipelines`, fred's reordering remains an expected failure.
+  In `pipelines`, a write of fred that is still overtaken now [gets an error](../overtaken-writes.md).

@@ -1,4 +1,4 @@
-# Threads split a pipeline of redis-py, and no server can prevent it
+# Threads split a pipeline of redis-py
 
 ## Problem
 
@@ -29,6 +29,8 @@ connection's pipeline is then repeated command by command, which more than halve
 - A first part of one command looks like the single command whose `MOVED` teaches the client the map. Without any `MOVED`, a drained node could not stop.
 
 The fix belongs in the library, which should route a pipeline by one copy of the map. Until then an application needs a client for each thread, or a transaction.
+
+A later attempt [fails the first part](../overtaken-writes.md) instead, unless both parts are single commands or the writes are equal.
 
 ## Test
 

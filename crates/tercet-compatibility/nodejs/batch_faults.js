@@ -25,10 +25,12 @@ const connectors = {
   // The fault is that a command overtakes a transaction.
   "ioredis-transaction"() {
     const client = new Cluster(addresses).on("error", () => {});
+    let increment = 0;
     return async () => {
       await client.ping().catch(() => {});
-      const transaction = client.multi().publish("channel", "message").incr("order").exec();
-      const requests = Promise.all([transaction, client.incr("order")]);
+      // Equal writes have no order.
+      const transaction = client.multi().publish("channel", "message").incrby("order", ++increment);
+      const requests = Promise.all([transaction.exec(), client.incrby("order", ++increment)]);
       return requests.then(
         ([results, count]) => Number(results?.[1][1]) > count,
         () => false,

@@ -75,6 +75,7 @@ pub(crate) fn spawn_tasks(
     ));
     spawn_local(node.watch_intermediaries());
     spawn_local(run_request_rounds(node));
+    spawn_local(node.ownership.recoveries.recent_writes.run_purges());
     spawn_local(accept_peers(node, bus_listener, event_loops.clone()));
     spawn_local(client_listener.run(worker, event_loops, isolation_sender.subscribe()));
     spawn_local(detect_isolation(node, isolation_sender));

@@ -13,6 +13,7 @@ mod host;
 mod intermediary;
 mod order;
 mod overload;
+mod overtaking;
 mod profile;
 mod refusal;
 mod reload;
@@ -24,12 +25,15 @@ mod route;
 mod state;
 mod wait;
 
+use std::net::IpAddr;
+
 pub use tercet_commands::Refusal;
 
 pub use self::host::{ConnectionState, Host};
 pub use self::intermediary::IntermediarySlots;
 pub use self::order::*;
 pub use self::overload::{Admission, LoadShedder, QueuedInput};
+pub use self::overtaking::*;
 pub use self::profile::*;
 pub(crate) use self::refusal::RefusalContext;
 pub use self::refusal::{RefusedRequest, RequestHistory};
@@ -43,3 +47,11 @@ pub use self::retry_window::{
 pub use self::route::*;
 pub use self::state::{Outcome, PipelineState, defers_refusal};
 pub use self::wait::*;
+
+/// The same for an IPv4 address and its mapped form.
+fn get_address_bytes(address: IpAddr) -> [u8; 16] {
+    match address {
+        IpAddr::V4(address) => address.to_ipv6_mapped().octets(),
+        IpAddr::V6(address) => address.octets(),
+    }
+}

@@ -9,6 +9,7 @@ use tercet_log::{Slot, Time};
 
 use crate::ClientProfile;
 use crate::order::{ExecutedWrites, MAX_SEGMENT_GAP, Refusals};
+use crate::overtaking::OvertakingState;
 use crate::replay::Replay;
 use crate::retry_window::{LATE_WRITE_HOLD_DURATION, RetryWindow, SCATTER_REPORT_TIMEOUT};
 use crate::route::{HANDOFF_HOLD_DURATION, HandoffHolds, RouteState};
@@ -52,6 +53,7 @@ pub struct PipelineState {
     pub(crate) arrival: Time,
     handoff_holds: HandoffHolds,
     pub(crate) replay: Replay,
+    pub(crate) overtaking: OvertakingState,
     /// Until then, the current request waits for an earlier one that may take another way.
     hold_end: Option<Time>,
     /// Set if the current request is dispatched again after a hold.
@@ -73,6 +75,7 @@ impl PipelineState {
             arrival: connection_time,
             handoff_holds: HandoffHolds::default(),
             replay: Replay::default(),
+            overtaking: OvertakingState::default(),
             hold_end: None,
             previous_hold_end: None,
             has_unknown_outcome: false,
@@ -80,10 +83,11 @@ impl PipelineState {
     }
 
     /// Call for each read of input. `is_idle` says that every earlier request has had its reply.
+    /// The input has been in the socket for `queue_delay`.
     #[inline]
-    pub fn handle_input(&mut self, is_idle: bool, now: Time) {
+    pub fn handle_input(&mut self, is_idle: bool, queue_delay: Duration, now: Time) {
         self.arrival = now;
-        self.route.backlog.record_read(now);
+        self.route.backlog.record_read(queue_delay, now);
         if is_idle {
             self.executed_writes.record_round_trip();
         }
@@ -95,9 +99,11 @@ impl PipelineState {
         self.route.backlog.handle_input_drained();
     }
 
-    /// Call before a request is validated.
+    /// Call before a request is validated. `is_pipelined` says that it is no part of a transaction, and has
+    /// come together with another.
     #[inline]
-    pub fn start_request(&mut self) {
+    pub fn start_request(&mut self, is_pipelined: bool) {
+        self.overtaking.is_pipelined = is_pipelined;
         self.refusals.is_last_request_retried_here = false;
         (self.previous_hold_end, self.follows_watch) = (self.hold_end.take(), false);
     }

@@ -1,11 +1,13 @@
 //! Clients' pipelines keep their order across the MOVED replies of handoffs and an evacuation.
 //!
-//! Each client pushes 1, 2, 3, ... to the list `{order}:NAME`, and accepts no error.
+//! Each client pushes 1, 2, 3, ... to the list `{order}:NAME`, and accepts no error, except that fred
+//! can get one in place of a reordering.
 
 use std::fs::File;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use fred::prelude::{ClientLike, ListInterface, ServerConfig};
@@ -56,10 +58,8 @@ fn pipelines_keep_their_order_across_handoffs_and_evacuation() {
     });
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-    let tasks = [
-        runtime.spawn(run_redis_rs(port, stop_file.clone())),
-        runtime.spawn(run_fred(port, stop_file.clone())),
-    ];
+    let redis_rs = runtime.spawn(run_redis_rs(port, stop_file.clone()));
+    let fred = runtime.spawn(run_fred(port, stop_file.clone()));
 
     wait_for_progress(cluster);
     let owner = cluster.find_owner("order");
@@ -78,21 +78,21 @@ fn pipelines_keep_their_order_across_handoffs_and_evacuation() {
     for (name, pid) in programs {
         wait_for_success(cluster.processes_mut(), pid, name);
     }
-    tasks.into_iter().for_each(|task| runtime.block_on(task).unwrap());
+    runtime.block_on(redis_rs).unwrap();
+    let refused_numbers = runtime.block_on(fred).unwrap();
+    assert!(
+        refused_numbers.len() <= (2 * DRAIN_COUNT + 1) * PIPELINE_LENGTH,
+        "{refused_numbers:?}"
+    );
     let mut client = cluster.connect();
     for name in iter_client_names() {
         let list = client.call(["LRANGE", &make_key(name), "0", "-1"]);
         let elements = list.as_array().unwrap().iter();
-        let mut numbers: Vec<usize> =
+        let numbers: Vec<usize> =
             elements.map(|element| element.as_str().unwrap().parse().unwrap()).collect();
-        if name == "fred" {
-            let pipelines = numbers.chunks(PIPELINE_LENGTH);
-            let fault_count = pipelines.filter(|pipeline| !pipeline.is_sorted()).count();
-            KnownLimits { target: 0, hard_limit: 2 * DRAIN_COUNT + 1 }
-                .check_value("the number of pipelines that fred reordered", fault_count);
-            numbers.chunks_mut(PIPELINE_LENGTH).for_each(<[_]>::sort_unstable);
-        }
-        let mismatch = numbers.into_iter().zip(1..).find(|(actual, expected)| actual != expected);
+        let expected = (1..).filter(|number| name != "fred" || !refused_numbers.contains(number));
+        let mismatch =
+            numbers.into_iter().zip(expected).find(|(actual, expected)| actual != expected);
         assert_eq!(mismatch, None, "{name} reordered, repeated or lost a write");
     }
 }
@@ -217,8 +217,7 @@ fn transactions_of_node_redis_5_get_no_error_in_a_drain() {
 
 #[test]
 fn concurrent_ioredis_command_stays_behind_a_transaction_in_a_drain() {
-    let fault_count = count_faulty_batches("ioredis-transaction", drain_owner);
-    check_known_faults("the number of overtaken transactions", fault_count, 1);
+    assert_eq!(count_faulty_batches("ioredis-transaction", drain_owner), 0);
 }
 
 fn wait_for_handoff(cluster: &Cluster, old_owner: NodeIndex) {
@@ -248,19 +247,27 @@ async fn run_redis_rs(port: u16, stop_file: PathBuf) {
     .await;
 }
 
-async fn run_fred(port: u16, stop_file: PathBuf) {
+/// Returns the numbers that were refused, because fred had sent later ones first.
+async fn run_fred(port: u16, stop_file: PathBuf) -> Vec<usize> {
+    let refused_numbers = &Mutex::new(Vec::new());
     let server = ServerConfig::new_clustered(vec![("127.0.0.1", port)]);
     let config = fred::prelude::Config { server, ..Default::default() };
     let client = &fred::prelude::Builder::from_config(config).build().unwrap();
     client.init().await.unwrap();
     send_pipelines(stop_file, |numbers| async move {
         let pipeline = client.pipeline();
-        for number in numbers {
+        for number in numbers.clone() {
             let () = pipeline.rpush(make_key("fred"), number.to_string()).await.unwrap();
         }
-        pipeline.all::<Vec<i64>>().await.unwrap();
+        for (number, result) in numbers.zip(pipeline.try_all::<i64>().await) {
+            if let Err(error) = result {
+                assert!(error.details().contains("a later write to its key"), "{error}");
+                refused_numbers.lock().unwrap().push(number);
+            }
+        }
     })
     .await;
+    refused_numbers.lock().unwrap().clone()
 }
 
 async fn send_pipelines<F: Future<Output = ()>>(

@@ -23,6 +23,7 @@ pub(crate) use self::description::describe_client;
 use crate::client_memory::{ClientMemory, UNCHARGED_BYTES};
 use crate::config::ComputeConfig;
 use crate::forwarding::OutcomeFormat;
+use crate::node::ReportTicket;
 use crate::replica_endpoint::EndpointRole;
 use crate::replication::{ClockReading, read_time};
 use crate::statistics::{Counter, RequestPhase};
@@ -154,6 +155,9 @@ pub(crate) struct Client {
     pub has_undelivered_writes: AtomicBool,
     /// Valid while `activity.has_watches` is set.
     pub watched_keys: Mutex<WatchedKeys>,
+    /// Set if the current turn has reported a redirect. A turn without one reads only the flag.
+    pub report_ticket: Mutex<Option<Arc<ReportTicket>>>,
+    pub has_report_ticket: AtomicBool,
     move_reports: Mutex<VecDeque<Arc<MoveReport>>>,
     has_move_reports: AtomicBool,
     mailbox: Mutex<Mailbox>,
@@ -406,6 +410,8 @@ impl Clients {
             undelivered_writes: Mutex::default(),
             has_undelivered_writes: AtomicBool::new(false),
             watched_keys: Mutex::default(),
+            report_ticket: Mutex::default(),
+            has_report_ticket: AtomicBool::new(false),
             move_reports: Mutex::default(),
             has_move_reports: AtomicBool::new(false),
             mailbox: Mutex::default(),

@@ -55,6 +55,7 @@ impl ServerContext<'_> {
         };
         if access != Access::Read {
             admission = self.session.check_repeated_write(slot, commands, admission);
+            admission = self.session.order_writes(slot, commands, admission);
         }
         self.execution.attach_slot(admission?, read_clocks());
         Ok(())

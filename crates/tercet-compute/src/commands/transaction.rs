@@ -327,7 +327,11 @@ impl ServerContext<'_> {
                 self.attach_slot(slot, transaction.access, &[&transaction.commands, conditions])
                     .await?;
                 if transaction.access != Access::Read {
-                    self.session.admit_unwatched_transaction(slot, &transaction.commands)?;
+                    self.session.admit_unwatched_transaction(
+                        slot,
+                        &transaction.commands,
+                        !conditions.is_empty(),
+                    )?;
                 }
             }
             return Ok(true);

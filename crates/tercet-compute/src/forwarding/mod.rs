@@ -23,7 +23,7 @@ use futures_util::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tercet_cluster::{ComputeNode, Topology};
-use tercet_log::{Incarnation, NodeId, Slot};
+use tercet_log::{Incarnation, NodeId, Slot, Time};
 use tercet_net::{Connection, Network, Service};
 use tercet_pipeline::{MAX_HOP_COUNT, OwnerBehaviour};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -31,6 +31,7 @@ use tokio::time::timeout;
 
 pub(crate) use self::continuity::Continuity;
 pub(crate) use self::outcomes::{OutcomeFormat, TYPED_OUTCOME_VERSION};
+use crate::replication::read_time;
 
 /// Limits the idle tunnels, and those in use for each hop. Together they take half of the file
 /// descriptors that clients cannot.
@@ -67,6 +68,10 @@ pub(crate) struct Request {
     pub repeats_writes: bool,
     /// The nodes that have forwarded the commands to the sender. Their failure loses the replies too.
     pub earlier_senders: Vec<NodeId>,
+    /// How long ago the client sent the commands, if its later writes can overtake them.
+    pub age: Option<Duration>,
+    /// How long ago the sender got the owner's last message. So the owner can tell when this one was sent.
+    pub idle_duration: Duration,
 }
 
 /// Whether the process that `peer` describes is down or replaced.
@@ -100,6 +105,7 @@ pub(crate) struct Tunnel {
     pub connection: Connection,
     /// The owner executes the first request of a tunnel only after a confirmation.
     pub is_new: bool,
+    pub last_receive_time: Time,
     incarnation: Incarnation,
     _permit: SemaphorePermit<'static>,
 }
@@ -108,7 +114,7 @@ pub(crate) struct Tunnels {
     /// By hop, so that no command waits for a tunnel that its own earlier hop holds.
     permits: [Semaphore; MAX_HOP_COUNT as usize],
     /// In the order of their last use.
-    idle: Mutex<VecDeque<(Incarnation, Connection)>>,
+    idle: Mutex<VecDeque<(Incarnation, Connection, Time)>>,
     pub forwarded_command_count: AtomicU64,
 }
 
@@ -135,23 +141,29 @@ impl Tunnels {
                 .expect("the semaphore is never closed");
             let idle_connection = self.take_idle_connection(peer.incarnation);
             let is_new = idle_connection.is_none();
-            let connection = match idle_connection {
-                Some(connection) => connection,
-                None => network.connect(&peer.bus_address, Service::Forward).await?,
+            let (connection, last_receive_time) = match idle_connection {
+                Some(entry) => entry,
+                None => (network.connect(&peer.bus_address, Service::Forward).await?, read_time()),
             };
-            Ok(Tunnel { connection, is_new, incarnation: peer.incarnation, _permit })
+            Ok(Tunnel {
+                connection,
+                is_new,
+                last_receive_time,
+                incarnation: peer.incarnation,
+                _permit,
+            })
         };
         timeout(OPEN_TIMEOUT, open).await?
     }
 
-    fn take_idle_connection(&self, incarnation: Incarnation) -> Option<Connection> {
+    fn take_idle_connection(&self, incarnation: Incarnation) -> Option<(Connection, Time)> {
         let mut idle = self.idle.lock();
         loop {
             let index = idle.iter().rposition(|entry| entry.0 == incarnation)?;
-            let (_, mut connection) = idle.remove(index)?;
+            let (_, mut connection, time) = idle.remove(index)?;
             // The peer sends nothing between requests, so any result means that it has closed.
             if connection.receive::<Bytes>().now_or_never().is_none() {
-                return Some(connection);
+                return Some((connection, time));
             }
         }
     }
@@ -159,7 +171,7 @@ impl Tunnels {
     /// Every reply to the tunnel's last request must have been received.
     pub fn recycle(&self, tunnel: Tunnel) {
         let mut idle = self.idle.lock();
-        idle.push_back((tunnel.incarnation, tunnel.connection));
+        idle.push_back((tunnel.incarnation, tunnel.connection, read_time()));
         if idle.len() > MAX_TUNNEL_COUNT {
             idle.pop_front();
         }

@@ -7,6 +7,7 @@ mod keyspace_check;
 mod logins;
 mod metadata_confirmation;
 mod metadata_updates;
+mod redirect_reports;
 mod resumption;
 pub(crate) mod retry_notices;
 pub(crate) mod used_keys;
@@ -28,6 +29,7 @@ use tercet_pipeline::SelfRedirects;
 
 pub(crate) use self::logins::LoginStatus;
 use self::metadata_confirmation::MetadataConfirmation;
+pub(crate) use self::redirect_reports::{ReportQueues, ReportTicket};
 use crate::acl::AclLog;
 use crate::client_memory::ClientMemory;
 use crate::clients::Clients;

@@ -15,7 +15,7 @@ use tercet_cluster::{ComputeNode, Topology};
 use tercet_commands::CommandResult;
 use tercet_log::{NodeId, SLOT_COUNT, Slot, Time};
 use tercet_net::{Connection, Service};
-use tercet_pipeline::{ConnectionLoss, LoneMulti, SCATTER_REPORT_TIMEOUT};
+use tercet_pipeline::{ConnectionLoss, LoneMulti, RedirectReport, SCATTER_REPORT_TIMEOUT};
 use tercet_wire::ClusterVersion;
 use tokio::time::timeout;
 
@@ -26,7 +26,7 @@ use crate::replication::{REQUEST_REPORT_VERSION, read_time};
 
 /// An earlier release closes the connection, which looks like a crash.
 const RETRY_NOTICE_VERSION: ClusterVersion = ClusterVersion(6);
-const MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The only message of [`Service::RetryNotice`]. The answer is empty.
 #[derive(Serialize, Deserialize)]
@@ -37,6 +37,8 @@ pub(crate) enum NoticeRequest {
     AwaitExit,
     /// See [`LoneMulti`]. Needs [`REQUEST_REPORT_VERSION`].
     ReportLoneMulti,
+    /// Further ones may follow on its connection. Needs [`REQUEST_REPORT_VERSION`].
+    ReportRedirects(Vec<RedirectReport>),
 }
 
 impl Node {
@@ -73,6 +75,10 @@ impl Node {
             NoticeRequest::ReportScatter(_) => return Err(io::ErrorKind::InvalidData.into()),
             NoticeRequest::ReportLoneMulti => {
                 self.get_retry_notices().lone_multi.store(LoneMulti(read_time()))
+            }
+            NoticeRequest::ReportRedirects(reports) => {
+                drop(has_exited);
+                return self.receive_redirect_reports(reports, connection).await;
             }
             NoticeRequest::AwaitExit => tokio::select! {
                 _ = has_exited.wait_for(|&has_exited| has_exited) => {}

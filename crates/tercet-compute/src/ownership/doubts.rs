@@ -152,6 +152,7 @@ impl DoubtCollector {
         let (Some(claim), now) = (self.claims.remove(&slot), read_time()) else { return };
         let stored_doubts = self.doubts.update_slot(slot, |doubts| {
             if let Some(source) = claim.source {
+                self.recoveries.recent_writes.handle_move(slot);
                 *doubts = SlotDoubts::default();
                 let requests = claim.requests.finish_claim(slot, doubts, now);
                 match claim.is_released {

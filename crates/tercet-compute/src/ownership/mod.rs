@@ -5,6 +5,7 @@ mod drain;
 mod growth;
 mod manager;
 mod operations;
+mod recent_writes;
 mod recoveries;
 mod report;
 mod retry_notices;

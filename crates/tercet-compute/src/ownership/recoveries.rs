@@ -16,6 +16,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::RetryNotices;
+use super::recent_writes::RecentWrites;
 use crate::replication::read_time;
 
 const NEVER: Time = Time(0);
@@ -38,12 +39,13 @@ struct RecoveryTimes {
 pub(crate) struct Recoveries {
     times: Box<[RecoveryTimes]>,
     pub notices: RetryNotices,
+    pub recent_writes: RecentWrites,
 }
 
 impl Default for Recoveries {
     fn default() -> Self {
         let times = (0..SLOT_COUNT).map(|_| RecoveryTimes::default()).collect();
-        Self { times, notices: RetryNotices::default() }
+        Self { times, notices: RetryNotices::default(), recent_writes: RecentWrites::default() }
     }
 }
 

@@ -9,6 +9,7 @@ use tercet_log::{NodeId, SLOT_COUNT, Slot, Time};
 use tercet_pipeline::{IntermediarySlots, LoneMulti};
 use tokio::sync::{Notify, watch};
 
+use crate::node::ReportQueues;
 use crate::replication::read_time;
 
 #[derive(Default)]
@@ -21,6 +22,7 @@ pub(crate) struct RetryNotices {
     pub lone_multi: AtomicCell<LoneMulti>,
     /// When this node last told the others of one, and once that has ended, whether one of them has failed.
     pub lone_multi_report: Mutex<Option<(Time, Option<bool>)>>,
+    pub report_queues: ReportQueues,
     pub has_exited: watch::Sender<bool>,
 }
 

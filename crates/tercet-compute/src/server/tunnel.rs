@@ -50,8 +50,9 @@ pub(crate) async fn accept_peers(
             }
             Service::RetryNotice => _ = tokio::spawn(node.serve_notice_request(connection)),
             Service::Forward => {
+                let now = read_time();
                 event_loop.spawn(async move {
-                    spawn_local(serve_tunnel(Worker::get_current(node, index), connection));
+                    spawn_local(serve_tunnel(Worker::get_current(node, index), connection, now));
                 });
             }
             _ => {}
@@ -68,10 +69,10 @@ fn is_other_target(node: &Node, target_address: &str) -> bool {
         })
 }
 
-async fn serve_tunnel(worker: &'static Worker, mut connection: Connection) {
+async fn serve_tunnel(worker: &'static Worker, mut connection: Connection, accept_time: Time) {
     let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     let mut last_send_time = None;
-    while let Ok(request) = accept_request(&mut connection, last_send_time).await {
+    while let Ok((request, arrival)) = accept_request(&mut connection, last_send_time).await {
         let notices = &worker.node.ownership.recoveries.notices;
         let senders = request.list_senders();
         if let Some((_, slots)) = &request.guarded_slots {
@@ -80,7 +81,9 @@ async fn serve_tunnel(worker: &'static Worker, mut connection: Connection) {
         let (remote, role) = (request.client_address, EndpointRole::Primary);
         let endpoints = Endpoints { remote, local: remote, file_descriptor: -1, role };
         let mut session = Session::new(worker, endpoints, None, waker.clone());
-        session.adopt_client(&request);
+        // The request can have waited in the socket.
+        let send_time = last_send_time.unwrap_or(accept_time) + request.idle_duration;
+        session.adopt_client(&request, send_time.min(arrival));
         let result = execute_commands(&mut session, &request.commands, &mut connection).await;
         if result.is_ok() {
             let requests = session.get_client().undelivered_writes.lock().take_all();
@@ -92,13 +95,13 @@ async fn serve_tunnel(worker: &'static Worker, mut connection: Connection) {
     }
 }
 
-/// Returns the next request, once its client is known to have been connected recently.
+/// Returns the next request and its arrival, once its client is known to have been connected recently.
 async fn accept_request(
     connection: &mut Connection,
     last_send_time: Option<Time>,
-) -> io::Result<Request> {
-    let request = connection.receive().await?;
-    let mut delay = last_send_time.map_or(Duration::MAX, |time| read_time().duration_since(time));
+) -> io::Result<(Request, Time)> {
+    let (request, arrival) = (connection.receive().await?, read_time());
+    let mut delay = last_send_time.map_or(Duration::MAX, |time| arrival.duration_since(time));
     // A delay that repeats is the link's round trip, and no stall of the sender.
     let (mut round_trip, mut previous_delay) = (Duration::ZERO, Duration::ZERO);
     while delay.min(delay.abs_diff(round_trip)) >= PARK_TIMEOUT {
@@ -109,7 +112,7 @@ async fn accept_request(
         round_trip = std::mem::replace(&mut previous_delay, delay);
     }
     connection.send(&true).await?;
-    Ok(request)
+    Ok((request, arrival))
 }
 
 /// The session never looks for the end of a pipeline, so a refusal lasts for all of `commands`.
@@ -222,6 +225,8 @@ mod tests {
                 repeats_writes: false,
                 expects_valkey_json: false,
                 earlier_senders: Vec::new(),
+                age: None,
+                idle_duration: Duration::ZERO,
             };
             sender.send(&request).await.unwrap();
             for stall in [20 * PARK_TIMEOUT, PARK_TIMEOUT] {

@@ -21,6 +21,7 @@ use crate::commands::{make_abort_error, queue_command};
 use crate::map_reload::check_map_request;
 use crate::owned_command::{OwnedCommand, SharedInput};
 use crate::pubsub::may_subscribe_anywhere;
+use crate::replica_endpoint::EndpointRole;
 use crate::replication::ClockReading;
 use crate::residency::KeyFetch;
 use crate::slots::LockedSlot;
@@ -73,11 +74,15 @@ impl Batch {
         }
         state.refresh_metadata();
         state.has_pending_commits = replies.has_uncommitted_replies();
-        state.pipeline.start_request();
+        let has_neighbor = !later_input.is_empty() || !replies.is_empty();
+        state.pipeline.start_request(has_neighbor && state.transaction.is_none());
         let (spec, error) = match resolve_command(arguments) {
             Ok(spec) => match self.dispatch_command(state, replies, spec, arguments, later_input) {
                 Ok(dispatch) => return dispatch,
-                Err(error) => (Some(spec), error),
+                Err(error) => {
+                    state.report_redirect(&error, spec, arguments);
+                    (Some(spec), error)
+                }
             },
             Err(error @ CommandError::WrongArity(name)) => (find_command(name.as_bytes()), error),
             Err(error) => (None, error),
@@ -120,6 +125,9 @@ impl Batch {
             }
         }
         let slot = slot?;
+        if let Some(slot) = slot.filter(|_| state.client.endpoints.role != EndpointRole::Primary) {
+            state.check_replica_write(spec, slot)?;
+        }
         if state.must_hold_write(spec, slot, later_input, self.arrival.monotonic) {
             return Ok(Dispatch::Wait(WaitReason::Retry));
         }

@@ -8,11 +8,11 @@ use tercet_commands::{
     CommandError, CommandFlags, CommandSpec, Handler, MAX_INLINE_COST, ServerCommand,
     resolve_command,
 };
-use tercet_log::{NodeId, Slot};
+use tercet_log::{NodeId, Slot, Time};
 use tercet_pipeline::{Forwarding, Outcome, PipelineRetry, Route, SlotScope};
 use tercet_resp::{Protocol, RequestParser, encode_request};
 
-use super::forwarded_pipeline::ForwardedPipeline;
+use super::forwarded_pipeline::{Command, ForwardedPipeline};
 use super::forwarded_scripts::{copy_source, has_digest, has_source};
 use super::refusals::is_exec;
 use super::reroute::Reroute;
@@ -49,6 +49,13 @@ pub(super) fn iter_requests(
         input = &input[length..];
         Some((spec, slot, length))
     })
+}
+
+/// `input` must start with a whole request.
+fn with_arguments<T>(input: &[u8], use_arguments: impl FnOnce(&[&[u8]]) -> T) -> T {
+    let mut parser = RequestParser::default();
+    let request = parser.parse(input).ok().flatten().expect("the request has been parsed before");
+    use_arguments(&request.arguments)
 }
 
 /// The slot of each of those requests, and then `None` if other input follows.
@@ -108,6 +115,20 @@ impl SessionState {
         if self.transaction.is_some() {
             return self.take_transaction_pipeline(request_length, &input[request_length..]);
         }
+        let decision = self.decide_command_forwarding(input, request_length, is_first);
+        if let Decision::Redirect(error) = &decision {
+            let spec = iter_requests(input).next().expect("the request has a slot").0;
+            with_arguments(input, |arguments| self.report_redirect(error, spec, arguments));
+        }
+        decision
+    }
+
+    fn decide_command_forwarding(
+        &mut self,
+        input: &[u8],
+        request_length: usize,
+        is_first: bool,
+    ) -> Decision {
         let (spec, slot, _) = iter_requests(input).next().expect("the request has a slot");
         if request_length > MAX_INLINE_COST
             || self.would_split_pipeline(slot, &input[request_length..])
@@ -227,7 +248,18 @@ impl SessionState {
             }
             let script = has_source(spec).then(|| copy_source(request)).flatten();
             let is_write = self.is_write_request(spec);
-            pipeline.add_command(owner, slot, is_write, 1, script).extend_from_slice(encoded);
+            let find_digest =
+                |arguments: &[&[u8]]| self.find_reported_digest(slot, spec, arguments);
+            let digests = is_write.then(|| with_arguments(request, find_digest)).flatten();
+            let command = Command {
+                owner,
+                slot,
+                is_write,
+                reply_count: 1,
+                script,
+                digests: Vec::from_iter(digests),
+            };
+            pipeline.add_command(command).extend_from_slice(encoded);
             offset += length;
         }
         Decision::Forward(pipeline, offset)
@@ -283,10 +315,21 @@ impl SessionState {
         let topology = self.node.controller.get_topology();
         let owner = self.node.find_owner(&topology, slot);
         let Some(owner) = owner.filter(|_| !self.would_split_pipeline(slot, later_input)) else {
-            return Decision::Redirect(self.redirect_slot(slot));
+            let error = self.redirect_slot(slot);
+            self.report_redirected_commands(&error, &commands);
+            return Decision::Redirect(error);
         };
         let mut pipeline = ForwardedPipeline::new(topology);
-        let encoded = pipeline.add_command(owner, slot, is_write, commands.len() + 2, None);
+        let (reply_count, digests) =
+            (commands.len() + 2, self.list_reported_digests(slot, &commands));
+        let encoded = pipeline.add_command(Command {
+            owner,
+            slot,
+            is_write,
+            reply_count,
+            script: None,
+            digests,
+        });
         encode_request(encoded, &["MULTI"]);
         commands.iter().for_each(|command| encode_request(encoded, &command.get_arguments()));
         match transaction.conditions {
@@ -370,8 +413,9 @@ impl Session {
         }
     }
 
-    /// Makes a new session act for the client that another node has authenticated.
-    pub fn adopt_client(&mut self, request: &Request) {
+    /// Makes a new session act for the client that another node has authenticated, and has sent `request`
+    /// for at `send_time`.
+    pub fn adopt_client(&mut self, request: &Request, send_time: Time) {
         let state = self.state.as_mut().expect("no operation is running");
         // A deleted user has no permissions.
         let user = state
@@ -388,6 +432,7 @@ impl Session {
         state.senders = request.list_senders();
         state.client.outcome_format.store(Some(request.get_outcome_format()));
         state.pipeline.serve_tunnel(request.hop_count, request.get_behaviour());
+        state.pipeline.set_forwarding_age(request.age, send_time);
         self.parser.set_limits(super::get_request_limits(state));
     }
 

@@ -14,6 +14,7 @@ use bytes::{Bytes, BytesMut};
 use futures_util::future::join_all;
 use tercet_cluster::{ComputeNode, Topology};
 use tercet_commands::{CommandError, Refusal};
+use tercet_log::message::RequestDigest;
 use tercet_log::{NodeId, Slot, Time};
 use tercet_net::{Connection, Receiver};
 use tercet_pipeline::{Outcome, PARK_TIMEOUT, RETRY_INTERVAL, TIMEOUT_CHECK_INTERVAL};
@@ -32,14 +33,16 @@ use crate::replication::{read_clocks, read_time};
 /// Replies of this size are sent before more are received.
 const MAX_HELD_BYTES: usize = 128 << 10;
 
-struct Command {
-    owner: NodeId,
-    slot: Slot,
-    is_write: bool,
+pub(super) struct Command {
+    pub owner: NodeId,
+    pub slot: Slot,
+    pub is_write: bool,
     /// The client gets the last reply only. A transaction has several.
-    reply_count: usize,
+    pub reply_count: usize,
     /// The source of an EVAL.
-    script: Option<Vec<u8>>,
+    pub script: Option<Vec<u8>>,
+    /// These are reported if it gets MOVED.
+    pub digests: Vec<RequestDigest>,
 }
 
 pub(super) struct ForwardedPipeline {
@@ -69,15 +72,9 @@ impl ForwardedPipeline {
     }
 
     /// Returns the buffer to which the caller must append the command.
-    pub fn add_command(
-        &mut self,
-        owner: NodeId,
-        slot: Slot,
-        is_write: bool,
-        reply_count: usize,
-        script: Option<Vec<u8>>,
-    ) -> &mut Vec<u8> {
-        self.commands.push(Command { owner, slot, is_write, reply_count, script });
+    pub fn add_command(&mut self, command: Command) -> &mut Vec<u8> {
+        let owner = command.owner;
+        self.commands.push(command);
         self.encoded_commands.entry(owner).or_default()
     }
 
@@ -236,6 +233,8 @@ impl SessionState {
                 .filter(|(_, slots)| behaviour.repeats_writes && !slots.is_empty()),
             expects_valkey_json: self.expects_valkey_json(),
             earlier_senders: self.senders.clone(),
+            age: self.pipeline.find_forwarding_age(self.client.get_profile(), read_time()),
+            idle_duration: read_time().duration_since(tunnel.last_receive_time),
         };
         let connection = &mut tunnel.connection;
         let mut may_execute = !tunnel.is_new;
@@ -393,7 +392,10 @@ impl SessionState {
         let error = pipeline.handle_forwarded_outcome(&host, request, &outcome, read_time());
         match error.map_or(reply, Err) {
             Ok(reply) => replies.extend_from_slice(&reply),
-            Err(error) => error.write_to(&mut ReplyWriter::new(replies, self.protocol)),
+            Err(error) => {
+                self.report_digests(&error, &command.digests);
+                error.write_to(&mut ReplyWriter::new(replies, self.protocol))
+            }
         }
         if is_own_error {
             self.worker.statistics.record_error(&replies[offset..]);

@@ -122,14 +122,13 @@ impl Batch {
         let mut execution = state.create_execution(self.now, state.may_read_committed(spec));
         let cost = self.attach_slot(state, &mut execution, spec, slot, arguments)?;
         let is_inline_write = access != Access::Read && cost <= self.max_cost;
-        let request = (is_inline_write && state.may_repeat_writes()).then(|| {
-            let mut hasher = RequestHasher::default();
-            hasher.add_command(spec, arguments);
-            hasher.finish(slot)
-        });
+        let request = (is_inline_write && state.may_repeat_writes())
+            .then(|| RequestHasher::hash_command(slot, spec, arguments));
         if request.is_some_and(|request| {
             node.ownership.doubts.refuses_write(request, false, self.arrival.monotonic)
-        }) {
+        }) || (is_inline_write
+            && !state.try_order_write(slot, spec, arguments, self.now.monotonic))
+        {
             return None;
         }
         let offset = replies.get_offset();

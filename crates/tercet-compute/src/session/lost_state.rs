@@ -38,12 +38,14 @@ impl SessionState {
         &mut self,
         slot: Slot,
         commands: &[OwnedCommand],
+        has_conditions: bool,
     ) -> CommandResult {
         let (profile, doubts) = (self.client.get_profile(), &self.node.ownership.doubts);
         let service_start = self.node.slots.get_service_start(slot);
         let host_digest = compute_host_watch_digest(slot, self.client.endpoints.remote.ip());
         // This precedes the doubts, to which a closing connection moves its watches.
         let mut has_watched_key = profile.routes_watch_separately
+            && !has_conditions
             && self.has_replaced_watcher(host_digest)
             && self.refused_watches.record_key(host_digest, service_start);
         if profile.routes_watch_separately && doubts.has_doubts(slot) {
@@ -51,7 +53,10 @@ impl SessionState {
                 has_watched_key |= doubts.contains(digest, self.arrival.monotonic)
                     && self.refused_watches.record_key(digest, service_start);
             };
-            check_digest(host_digest);
+            // Conditions replace a WATCH.
+            if !has_conditions {
+                check_digest(host_digest);
+            }
             for command in commands {
                 for key in command.spec.get_keys(&command.get_arguments()) {
                     check_digest(compute_watch_digest(slot, key));

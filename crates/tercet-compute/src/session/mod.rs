@@ -18,6 +18,7 @@ mod inline;
 mod lost_state;
 mod memory_account;
 mod operation;
+mod overtaken_writes;
 mod parking;
 mod pipeline_end;
 mod publishing;
@@ -194,7 +195,7 @@ impl Session {
         self.arrival = read_clocks();
         if let Some(state) = &mut self.state {
             let is_idle = self.input.is_empty() && self.replies.is_empty();
-            state.pipeline.handle_input(is_idle, self.arrival.monotonic);
+            state.pipeline.handle_input(is_idle, self.queue_delay, self.arrival.monotonic);
         }
         self.received_length += received.len() as u64;
         self.later_input_length = self.later_input_length.saturating_add(received.len());
@@ -218,6 +219,7 @@ impl Session {
     pub fn advance(&mut self, received: &[u8]) {
         let now = (!received.is_empty()).then(|| self.record_arrival(received));
         self.replies.start_batch();
+        let earlier_length = self.replies.get_unsent_length();
         let was_suspended = self.operation.is_some();
         self.poll_operation();
         // After a reset, the send that ends this turn closes the connection.
@@ -236,6 +238,7 @@ impl Session {
             self.execute_buffered_input(received, now);
         }
         self.report_executed_retry();
+        self.withhold_reported_redirects(earlier_length);
         if let Some(state) = &mut self.state {
             self.client.activity.has_watches.store(state.watches.is_some(), Relaxed);
         }

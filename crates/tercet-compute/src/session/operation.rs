@@ -67,6 +67,7 @@ pub(super) fn start(
         let dependency = result.unwrap_or_else(|error| {
             reply.clear();
             state.record_operation_error(&error);
+            state.report_redirect(&error, spec, &command.get_arguments());
             if matches!(spec.handler, Handler::Server(ServerCommand::Multi))
                 && state.transaction.is_none()
             {

@@ -5,6 +5,7 @@ use std::ops::{Deref, Range};
 use std::sync::{Arc, Weak};
 use std::task::Poll;
 
+use tercet_log::Time;
 use tercet_pipeline::{FailurePass, Outcome, PendingReplies, PendingRequest, WithheldOutput};
 use tercet_prefetch::PrefetchQueue;
 use tercet_resp::{Protocol, ReplyWriter};
@@ -13,7 +14,9 @@ use super::host::is_target_down;
 use crate::client_memory::UNCHARGED_BYTES;
 use crate::clients::Client;
 use crate::commit_dependency::CommitDependency;
+use crate::node::ReportTicket;
 use crate::pubsub::Publication;
+use crate::replication::read_time;
 use crate::statistics::{RequestPhase, Total};
 use crate::worker::{MAX_POOLED_BUFFER_BYTES, Worker};
 
@@ -53,6 +56,8 @@ pub(super) struct ReplyQueue<W: Deref<Target = Worker> = &'static Worker> {
     pub withheld_output: WithheldOutput,
     /// Messages that a reply must not overtake, and the length of the unsent output before that reply.
     awaited_publication: Option<(Weak<Publication>, usize)>,
+    /// Reports of redirects, each with the length of the unsent output before its replies, and its deadline.
+    awaited_reports: VecDeque<(Weak<ReportTicket>, usize, Time)>,
     /// Replies from this sequence number on wait only for a confirmation.
     commit_sequence_end: u64,
     /// The replies whose durations have not been recorded.
@@ -72,6 +77,7 @@ impl ReplyQueue {
             may_defer_replies: true,
             withheld_output: WithheldOutput::Nothing,
             awaited_publication: None,
+            awaited_reports: VecDeque::new(),
             commit_sequence_end: 0,
             reply_count: 0,
             order: PendingReplies::default(),
@@ -123,6 +129,16 @@ impl ReplyQueue {
     /// Holds the next reply until the messages of `publication` are published or dropped.
     pub fn await_publication(&mut self, publication: &Arc<Publication>) {
         self.awaited_publication = Some((Arc::downgrade(publication), self.get_unsent_length()));
+    }
+
+    /// Holds the output behind `earlier_length` unsent bytes until `ticket` is dropped, or until `deadline`.
+    pub fn await_reports(
+        &mut self,
+        ticket: &Arc<ReportTicket>,
+        earlier_length: usize,
+        deadline: Time,
+    ) {
+        self.awaited_reports.push_back((Arc::downgrade(ticket), earlier_length, deadline));
     }
 
     /// Adds the reply of an operation.
@@ -190,6 +206,12 @@ impl ReplyQueue {
     #[inline]
     pub fn release_replies(&mut self, client: &Client) {
         self.awaited_publication.take_if(|(publication, _)| publication.strong_count() == 0);
+        while (self.awaited_reports)
+            .pop_front_if(|(ticket, _, deadline)| {
+                ticket.strong_count() == 0 || read_time() >= *deadline
+            })
+            .is_some()
+        {}
         self.poll_commits(client);
         if self.is_buffer_sent() {
             self.consume_output(0);
@@ -277,12 +299,15 @@ impl ReplyQueue {
         };
         let end = (self.awaited_publication.as_ref())
             .map_or(end, |(_, length)| end.min(self.sent_length + length));
+        let end = (self.awaited_reports.front())
+            .map_or(end, |(_, length, _)| end.min(self.sent_length + length));
         &self.buffer[self.sent_length..end.max(self.sent_length)]
     }
 
     /// Whether the next send is expected to complete every reply, if none is withheld.
     pub fn is_output_complete(&self) -> bool {
         self.awaited_publication.is_none()
+            && self.awaited_reports.is_empty()
             && self.pending.is_empty()
             && self.get_unsent_length() < MAX_COALESCED_BYTES
     }
@@ -307,6 +332,9 @@ impl ReplyQueue {
         self.sent_length += length;
         if let Some((_, preceding_length)) = &mut self.awaited_publication {
             *preceding_length -= length;
+        }
+        for (_, preceding_length, _) in &mut self.awaited_reports {
+            *preceding_length = preceding_length.saturating_sub(length);
         }
         if self.is_buffer_sent() {
             (self.sent_length, self.batch_offset) = (0, 0);

@@ -81,6 +81,8 @@ impl SessionState {
         };
         if is_rerouted {
             self.transaction = Some(transaction);
+        } else {
+            self.report_redirected_commands(error, &transaction.commands);
         }
     }
 }

@@ -100,6 +100,7 @@ const CONFORMING: ClientProfile = ClientProfile {
     replay_rule: None,
     leaves_silent_node: false,
     overtakes_forwarded_writes: false,
+    overtakes_redirected_writes: false,
     scatters_retries: false,
     stays_after_cluster_down: false,
     asks_same_node_for_map: false,
@@ -138,6 +139,7 @@ const UNNAMED: ClientProfile = ClientProfile {
 const BULK_LOADER: ClientProfile = ClientProfile { is_bulk_load: true, ..UNNAMED };
 
 const FRED: ClientProfile = ClientProfile {
+    overtakes_redirected_writes: true,
     repeats_unanswered_writes: true,
     unconfirmed_error: UnconfirmedError::Never,
     reorders_on_first_redirect: true,
@@ -146,6 +148,7 @@ const FRED: ClientProfile = ClientProfile {
 };
 
 const GLIDE: ClientProfile = ClientProfile {
+    overtakes_redirected_writes: true,
     repeats_unanswered_writes: true,
     expects_valkey_json: true,
     // It repeats no request that has timed out, except a batch that it could not write.
@@ -187,6 +190,7 @@ const UNNAMED_GO_REDIS: ClientProfile = ClientProfile {
 };
 
 const IOREDIS: ClientProfile = ClientProfile {
+    overtakes_redirected_writes: true,
     repeats_unanswered_writes: true,
     keeps_received_replies: true,
     // Its retries await a reload of the map, which takes 1 s for each silent node that it asks. It
@@ -242,6 +246,7 @@ const JEDIS_WITH_PUSHES: ClientProfile =
     ClientProfile { move_policy: MovePolicy::KeepUntilDrain, ..JEDIS };
 
 const LETTUCE: ClientProfile = ClientProfile {
+    overtakes_redirected_writes: true,
     repeats_unanswered_writes: true,
     keeps_received_replies: true,
     replay_rule: Some(ReplayRule::OnReconnection),
@@ -254,6 +259,7 @@ const LETTUCE_6: ClientProfile =
     ClientProfile { forwarding: Some(Policy::AllWithSelfRedirects), ..LETTUCE };
 
 const NODE_REDIS: ClientProfile = ClientProfile {
+    overtakes_redirected_writes: true,
     stays_after_cluster_down: true,
     asks_same_node_for_map: true,
     fails_requests_on_map_reload: true,
@@ -261,6 +267,8 @@ const NODE_REDIS: ClientProfile = ClientProfile {
 };
 
 const NODE_REDIS_4: ClientProfile = ClientProfile {
+    // The executed requests that it repeats with a redirected one would seem to have overtaken that.
+    overtakes_redirected_writes: false,
     pipeline_retry: PipelineRetry::WholeAfterRedirect,
     forwarding: Some(Policy::AfterWrite),
     documented_error: Some(DocumentedError::PartialPipeline),
@@ -323,6 +331,7 @@ const REDISSON: ClientProfile = ClientProfile {
 };
 
 const STACK_EXCHANGE: ClientProfile = ClientProfile {
+    overtakes_redirected_writes: true,
     forwarding: Some(Policy::Transactions),
     leaves_silent_node: true,
     overtakes_forwarded_writes: true,
@@ -330,6 +339,7 @@ const STACK_EXCHANGE: ClientProfile = ClientProfile {
 };
 
 const VALKEY_PY: ClientProfile = ClientProfile {
+    overtakes_redirected_writes: true,
     repeats_unanswered_writes: true,
     // It does so if MULTI and EXEC are commands of a plain pipeline.
     repeats_queued_commands_singly: true,

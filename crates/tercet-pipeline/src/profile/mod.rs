@@ -128,6 +128,8 @@ pub struct ClientProfile {
     /// It can learn of a planned move while the former owner forwards its writes, and its callers expect
     /// their order without awaiting each reply.
     pub overtakes_forwarded_writes: bool,
+    /// It can send a write straight to a slot's owner while an earlier one of the same caller gets MOVED.
+    pub overtakes_redirected_writes: bool,
     /// After TRYAGAIN, or a MOVED that names a failed node, it sends each request to a random node.
     pub scatters_retries: bool,
     /// After CLUSTERDOWN it asks no other node for the map, and would stay in a partitioned zone.

@@ -30,10 +30,7 @@ pub fn compute_watch_digest(slot: Slot, key: &[u8]) -> RequestDigest {
 /// Stands for any key of `slot` that a connection from `address` watches, since a transaction need not use
 /// its watched keys.
 pub fn compute_host_watch_digest(slot: Slot, address: IpAddr) -> RequestDigest {
-    match address.to_canonical() {
-        IpAddr::V4(address) => compute_watch_digest(slot, &address.to_ipv6_mapped().octets()),
-        IpAddr::V6(address) => compute_watch_digest(slot, &address.octets()),
-    }
+    compute_watch_digest(slot, &crate::get_address_bytes(address))
 }
 
 pub(crate) fn is_watch_digest(request: &RequestDigest) -> bool {

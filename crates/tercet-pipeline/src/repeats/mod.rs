@@ -27,6 +27,13 @@ pub struct RequestHasher(u64);
 
 impl RequestHasher {
     #[inline]
+    pub fn hash_command(slot: Slot, spec: &CommandSpec, arguments: &[&[u8]]) -> RequestDigest {
+        let mut hasher = Self::default();
+        hasher.add_command(spec, arguments);
+        hasher.finish(slot)
+    }
+
+    #[inline]
     pub fn add_command(&mut self, spec: &CommandSpec, arguments: &[&[u8]]) {
         let script_digest = match spec.handler {
             // A library repeats a transaction without it.

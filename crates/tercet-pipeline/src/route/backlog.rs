@@ -7,18 +7,22 @@ use std::time::Duration;
 
 use tercet_log::Time;
 
+use crate::overtaking::subtract_duration;
+
 /// A node that resumes has read the requests and connections of its pause within this time.
 pub const BACKLOG_DURATION: Duration = Duration::from_secs(1);
 
 pub struct Backlog {
     /// The first read since the connection last had no request to read or dispatch.
     start_time: Time,
+    /// For how long the input of that read had been in the socket.
+    queue_delay: Duration,
     is_empty: bool,
 }
 
 impl Backlog {
     pub fn new(connection_time: Time) -> Self {
-        Self { start_time: connection_time, is_empty: false }
+        Self { start_time: connection_time, queue_delay: Duration::ZERO, is_empty: false }
     }
 
     /// Call if the socket is empty, and every complete request has been dispatched.
@@ -28,10 +32,15 @@ impl Backlog {
     }
 
     #[inline]
-    pub fn record_read(&mut self, now: Time) {
+    pub fn record_read(&mut self, queue_delay: Duration, now: Time) {
         if std::mem::take(&mut self.is_empty) {
-            self.start_time = now;
+            (self.start_time, self.queue_delay) = (now, queue_delay);
         }
+    }
+
+    /// When the oldest request that may be undispatched has reached the socket.
+    pub fn get_send_time(&self) -> Time {
+        subtract_duration(self.start_time, self.queue_delay)
     }
 
     /// `loss_time` is when a slot was last taken from the node without a handoff, or `Time(0)`.
@@ -50,12 +59,12 @@ mod tests {
         let (mut backlog, loss_time) = (Backlog::new(make_time(1)), make_time(5000));
         assert!(!backlog.may_predate_loss(Time(0)));
         backlog.handle_input_drained();
-        backlog.record_read(make_time(6000));
+        backlog.record_read(Duration::ZERO, make_time(6000));
         assert!(backlog.may_predate_loss(loss_time));
-        backlog.record_read(make_time(60_000));
+        backlog.record_read(Duration::ZERO, make_time(60_000));
         assert!(backlog.may_predate_loss(loss_time));
         backlog.handle_input_drained();
-        backlog.record_read(make_time(60_001));
+        backlog.record_read(Duration::ZERO, make_time(60_001));
         assert!(!backlog.may_predate_loss(loss_time));
     }
 }

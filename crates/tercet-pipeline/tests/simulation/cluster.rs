@@ -13,7 +13,7 @@ use tercet_log::message::{REQUEST_ROUND_DURATION, RETAINED_ROUND_COUNT, RequestD
 use tercet_log::{NodeId, Slot, Time};
 use tercet_pipeline::{
     BACKLOG_DURATION, ClaimedRequests, ConnectionLoss, Handoff, IntermediarySlots, ListedOwners,
-    SlotDoubts, SlotObstacle,
+    SlotDoubts, SlotObstacle, SlotWrites,
 };
 
 use crate::library::RetryRule;
@@ -133,6 +133,7 @@ pub struct SlotState {
     /// When each node has last sent a report of a scattered write.
     pub report_times: [Cell<Option<Time>>; NODE_COUNT],
     pub doubts: SlotDoubts,
+    pub recent_writes: [RefCell<SlotWrites>; NODE_COUNT],
     /// What the replicas have, with the time at which the owner has last reported it.
     pub reported_requests: BTreeMap<RequestDigest, Time>,
 }
@@ -195,6 +196,7 @@ impl Cluster {
             outage_end: Cell::new(None),
             report_times: Default::default(),
             doubts: SlotDoubts::default(),
+            recent_writes: Default::default(),
             reported_requests: BTreeMap::new(),
         });
         Self {

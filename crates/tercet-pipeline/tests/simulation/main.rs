@@ -275,14 +275,21 @@ fn removing_a_behaviour_from_a_profile_causes_a_violation() {
         (make_unawaited_scenario(NODE_REDIS_COMMANDS, &[Pause]), |profile| {
             profile.leaves_silent_node = false
         }),
-        (make_unawaited_scenario(NODE_REDIS_COMMANDS, &[Handoff]), |profile| {
-            profile.overtakes_forwarded_writes = false
-        }),
+        (
+            Scenario {
+                allows_errors: false,
+                ..make_unawaited_scenario(NODE_REDIS_COMMANDS, &[Handoff])
+            },
+            |profile| profile.overtakes_forwarded_writes = false,
+        ),
         (make_unawaited_scenario(IOREDIS_COMMANDS, &[Pause]), |profile| {
             profile.failover_retry.duration_after_silence = Duration::from_millis(1)
         }),
         (make_single_fault_scenario(REDIS_RS, Watches, &[Crash]), unguard),
-        (make_unawaited_scenario(LETTUCE, &[Crash]), |profile| profile.replay_rule = None),
+        // A caller that never pauses would have overtaken each replayed write just before.
+        (make_unawaited_scenario(LETTUCE, &[Crash]), |profile| {
+            (profile.replay_rule, profile.overtakes_redirected_writes) = (None, false)
+        }),
         (make_planned_scenario(NODE_REDIS), |profile| profile.forwarding = None),
         (make_planned_scenario(REDIS_RS), |profile| profile.forwarding = None),
     ];
@@ -318,9 +325,15 @@ fn known_issue_long_gap_reorders_a_pipeline() {
 }
 
 #[test]
-fn known_issue_handoff_reorders_unawaited_writes() {
-    for library in [IOREDIS_COMMANDS, STACK_EXCHANGE] {
-        expect_reordered_request(make_single_fault_scenario(library, UnawaitedWrites, &[Handoff]));
+fn unawaited_writes_keep_their_order_through_a_handoff() {
+    for (library, safeguard) in [
+        (IOREDIS_COMMANDS, Safeguard::RedirectReports),
+        (LETTUCE, Safeguard::RedirectReports),
+        (STACK_EXCHANGE, Safeguard::ForwardingAge),
+    ] {
+        let scenario = make_single_fault_scenario(library, UnawaitedWrites, &[Handoff]);
+        scenario.assert_no_violation();
+        expect_reordered_request(Scenario { removed_safeguard: Some(safeguard), ..scenario });
     }
 }
 
@@ -375,14 +388,19 @@ fn self_redirect_is_withheld_while_a_tunnel_awaits_a_takeover() {
 
 /// The library follows each redirect at once, and a second one puts a request behind a later one.
 #[test]
-fn known_issue_slot_that_returns_reorders_redirected_requests() {
-    let violation = Scenario::new(UNNAMED_IOREDIS, CRASHES).expect_violation_in(461..462);
-    assert!(matches!(violation, Violation::Reordered(_)), "{violation:?}");
+fn slot_that_returns_reorders_no_redirected_writes() {
+    Scenario::new(UNNAMED_IOREDIS, CRASHES)
+        .assert_safeguard_is_needed(Safeguard::RedirectReports, 461);
 }
 
-/// A stale map is the presumed cause of GLIDE's reordered pipelines after two of three nodes have crashed.
+/// GLIDE reloads its map at most every 15 s, and until then sends each command for a failed node to any.
 #[test]
-fn known_issue_stale_map_of_glide_outlasts_the_retry_window() {
+fn stale_map_of_glide_reorders_no_writes_after_the_retry_window() {
     let scenario = make_single_fault_scenario(GLIDE, PlainPipelines, &[Crash]);
-    expect_reordered_request(Scenario { keeps_stale_map: true, ..scenario });
+    let scenario = Scenario { keeps_stale_map: true, ..scenario };
+    scenario.assert_no_violation();
+    expect_reordered_request(Scenario {
+        removed_safeguard: Some(Safeguard::RedirectReports),
+        ..scenario
+    });
 }

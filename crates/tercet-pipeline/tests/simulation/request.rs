@@ -3,7 +3,7 @@
 use tercet_commands::{CommandError, CommandSpec, Refusal, find_command};
 use tercet_log::Slot;
 use tercet_log::message::RequestDigest;
-use tercet_pipeline::RequestHasher;
+use tercet_pipeline::{KeyedWrite, RequestHasher};
 
 use crate::cluster::NodeIndex;
 
@@ -57,6 +57,12 @@ impl Request {
         let mut hasher = RequestHasher::default();
         hasher.add_command(find_spec("incr"), &[b"incr", &self.id.to_le_bytes()]);
         hasher.finish(self.slot)
+    }
+
+    /// Each caller has one key in each slot.
+    pub fn to_keyed_write(self) -> KeyedWrite {
+        let arguments = [b"set", &self.caller.to_le_bytes()[..], &self.id.to_le_bytes()];
+        KeyedWrite::new(self.slot, find_spec("set"), &arguments)
     }
 
     /// The slot of its first command.

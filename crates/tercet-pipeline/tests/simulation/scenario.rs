@@ -47,6 +47,8 @@ pub enum Safeguard {
     MapHold,
     EarlierSenders,
     MovedWatches,
+    RedirectReports,
+    ForwardingAge,
 }
 
 #[derive(Clone, Copy)]

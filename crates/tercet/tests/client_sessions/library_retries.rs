@@ -187,6 +187,8 @@ fn check_takeover_in_topology(drains_new_owners: bool) {
     new_owners.retain(|&other| cluster.node(other).zone != cluster.node(index).zone);
     assert_eq!(new_owners.len(), 2);
     let mut client = Client::connect_to_owner(&cluster, "a").set_library("SE.Redis", "2.8.58");
+    let mut former_ranges = client.0.read_slot_map().unwrap();
+    former_ranges.retain(|range| range.address == cluster.node(index).address);
     // Without a takeover, no report of the fence enters the paused node's sockets before those close.
     let [controllers, storage_nodes] =
         [Role::Controller, Role::Storage].map(|role| cluster.find_nodes(role));
@@ -210,13 +212,15 @@ fn check_takeover_in_topology(drains_new_owners: bool) {
         for address in &addresses {
             cluster.run_command(&["drain", address, "--no-wait"]);
         }
+        // The second drain can cancel a handoff of other slots, which cannot restart without storage.
         wait_until("the handoffs begin", DEFAULT_TIMEOUT, || {
-            let map = Client::connect(addresses[0]).0.read_slot_map().unwrap_or_default();
-            let drained_ranges = map.iter().filter(|range| addresses.contains(&&range.address));
-            let count: usize = drained_ranges.map(|range| range.slots.len()).sum();
-            cluster
-                .run_command(&["status"])
-                .contains(&format!(" {count} slots are being handed off"))
+            let status: serde_json::Value =
+                cluster.run_command(&["status", "--json"]).parse().unwrap();
+            status["ranges"].as_array().unwrap().iter().all(|range| {
+                let slot = range["first_slot"].as_u64().unwrap() as u16;
+                !range["handoff_target"].is_null()
+                    || !former_ranges.iter().any(|former| former.slots.contains(&slot))
+            })
         });
     }
     cluster.resume(index);

@@ -30,6 +30,7 @@ mod memory_pressure;
 mod message_order;
 mod metadata_changes;
 mod overload;
+mod overtaken_writes;
 mod owner_change;
 mod pipeline_end;
 mod protocol;

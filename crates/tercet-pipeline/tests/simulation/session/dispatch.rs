@@ -43,7 +43,8 @@ impl Session {
     ) -> bool {
         use Command::*;
         let (now, spec, slot) = (cluster.now, request.get_spec(), request.slot);
-        self.pipeline.start_request();
+        let has_neighbor = self.has_input() || !self.outputs.is_empty();
+        self.pipeline.start_request(has_neighbor && !request.is_transaction());
         self.connection.is_in_transaction = request.is_transaction();
         if request.is_transaction() {
             match self.queue_write(cluster, slot) {
@@ -107,6 +108,7 @@ impl Session {
                     && !is_evicted(cluster, request)
                     && !(request.is_write()
                         && (self.is_in_doubt(cluster, request)
+                            || self.is_overtaken(cluster, request)
                             || self.pipeline.is_in_retry_window(
                                 &host,
                                 slot,
@@ -190,6 +192,7 @@ impl Session {
             cluster.report_request(request.compute_digest());
             self.undelivered_writes.record_write(request.compute_digest(), cluster.now);
         }
+        self.record_write_order(cluster, request);
         let (reply, commit) = cluster.execute_request(request);
         if has_written(request, &reply) && self.applies(Safeguard::ExecutedWrites) {
             self.pipeline.record_write(request.slot);
@@ -208,6 +211,8 @@ impl Session {
         let (host, now) = (self.connection.make_host(cluster), cluster.now);
         let (may_write, is_transaction) = (request.is_write(), request.is_transaction());
         self.pipeline.handle_outcome(&host, (None, may_write), &Outcome::from_error(error), now);
+        self.report_redirect(cluster, request, error);
+        let host = self.connection.make_host(cluster);
         let refused = RefusedRequest { may_write, is_transaction, is_last: !is_transaction };
         let choose_reply = |cause| self.pipeline.choose_reply(&host, cause, refused, now);
         match error.get_refusal().map_or(Some(error.clone()), choose_reply) {
@@ -344,6 +349,9 @@ impl Session {
         if is_in_window {
             cluster.record_event("retry window");
             return Err(make_retry_window_error(slot));
+        }
+        if request.is_write() && self.is_overtaken(cluster, *request) {
+            return Err(self.refuse_overtaken_write(cluster, *request));
         }
         if request.command == Command::Watch {
             self.connection.watches.entry(slot).or_insert(cluster.get_version(node, slot));

@@ -70,6 +70,10 @@ impl Session {
         owner.senders = senders;
         let behaviour = self.pipeline.get_owner_behaviour(host.get_profile());
         owner.pipeline.serve_tunnel(self.pipeline.get_hop_count() + 1, behaviour);
+        let age = self.pipeline.find_forwarding_age(host.get_profile(), now);
+        owner
+            .pipeline
+            .set_forwarding_age(age.filter(|_| self.applies(Safeguard::ForwardingAge)), now);
         self.operation = Some(Operation::Forward(Tunnel {
             owner,
             unsent_requests: requests.iter().copied().map(Input::Request).collect(),
@@ -148,6 +152,7 @@ impl Session {
         let (host, scope) =
             (self.connection.make_host(cluster), (request.slot, request.is_write()));
         let error = self.pipeline.handle_forwarded_outcome(&host, scope, &outcome, cluster.now);
+        error.iter().for_each(|error| self.report_redirect(cluster, request, error));
         self.push_output(Output::Reply(request, error.map_or(reply, Reply::Error)));
     }
 }

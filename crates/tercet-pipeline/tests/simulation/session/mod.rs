@@ -4,12 +4,15 @@
 mod dispatch;
 mod forward;
 mod host;
+mod overtaking;
 mod replies;
 mod shedding;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{IpAddr, Ipv4Addr};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tercet_log::Time;
@@ -28,6 +31,8 @@ use crate::scenario::{Safeguard, Scenario};
 
 const CLIENT_ADDRESS: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
+static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(0);
+
 enum Operation {
     Wait(Wait),
     Forward(Tunnel),
@@ -44,6 +49,7 @@ pub struct Session {
     undelivered_writes: UndeliveredWrites,
     /// For a tunnel, the nodes that have forwarded its requests.
     senders: Vec<NodeIndex>,
+    connection_id: u64,
     input: VecDeque<Request>,
     /// The input ends inside a request.
     has_fragment: bool,
@@ -79,6 +85,7 @@ impl Session {
             refused_watches: RefusedWatches::default(),
             undelivered_writes: UndeliveredWrites::default(),
             senders: Vec::new(),
+            connection_id: NEXT_CONNECTION_ID.fetch_add(1, Relaxed),
             input: VecDeque::new(),
             has_fragment: false,
             arrival: now,
@@ -129,7 +136,11 @@ impl Session {
         if !received.is_empty() {
             self.arrival = now;
             if self.operation.is_none() {
-                self.pipeline.handle_input(!self.has_input() && self.outputs.is_empty(), now);
+                self.pipeline.handle_input(
+                    !self.has_input() && self.outputs.is_empty(),
+                    self.queue_delay,
+                    now,
+                );
             }
         }
         for input in received {
