@@ -220,6 +220,7 @@ impl<F: FileSystem> Engine<F> {
         EngineStatistics {
             memtable_bytes: self.get_memtable_bytes(),
             wal_bytes: self.shared.get_wal_bytes(),
+            witness_log_bytes: counters.witness_log_bytes.get(),
             run_bytes: counters.run_bytes.get(),
             hot_copy_bytes: counters.hot_copy_bytes.get(),
             block_cache_bytes: self.shared.block_cache.get_used_bytes(),

@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 pub struct EngineStatistics {
     pub memtable_bytes: u64,
     pub wal_bytes: u64,
+    /// A part of `wal_bytes`.
+    pub witness_log_bytes: u64,
     pub run_bytes: u64,
     pub hot_copy_bytes: u64,
     pub block_cache_bytes: u64,

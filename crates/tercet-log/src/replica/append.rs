@@ -393,12 +393,16 @@ impl Replica {
         // A record behind a gap takes no space, and keeps the slot attached for its catch-up.
         let is_receiving_snapshot = state.is_receiving_snapshot;
         let is_appended = header.lsn == state.log.last_lsn + 1 && !is_receiving_snapshot;
-        if (is_appended || stream.witness_session.is_some())
-            && !self.space.admit_record(&record, Some(stream))
-        {
+        if is_appended && !self.space.admit_record(&record, Some(stream)) {
             return Ok(false);
         }
         let stream = state.stream.as_mut().expect("the slot is attached");
+        if !is_appended
+            && stream.witness_session.is_some()
+            && !self.space.admit_witnessed_record(&record)
+        {
+            stream.witness_session = None;
+        }
         stream.next_lsn += 1;
         self.counters.streamed_records += 1;
         self.counters.streamed_bytes += length as u64;

@@ -69,13 +69,28 @@ impl Stream {
     }
 }
 
+fn needs_spare_space(record: &Record) -> bool {
+    record.header().kind == RecordKind::Effects
+        || record.as_bytes().len() > MAX_UNCHECKED_RECORD_LENGTH
+}
+
 impl SpaceState {
     /// Returns whether `record` may be written for the slot of `stream`, and counts its space.
     pub fn admit_record(&mut self, record: &Record, stream: Option<&Stream>) -> bool {
+        self.reserve_space(record, || stream.is_some_and(|stream| stream.has_in_tail(record)))
+    }
+
+    /// Like [`Self::admit_record`], for a streamed record of an active witness session. The slots'
+    /// own logs need the rest of a full disk, so data enters its witness log only on request.
+    pub fn admit_witnessed_record(&mut self, record: &Record) -> bool {
+        (self.level == DiskSpace::Available || !needs_spare_space(record))
+            && self.reserve_space(record, || false)
+    }
+
+    /// `is_needed` tells whether a commit waits for `record`.
+    pub fn reserve_space(&mut self, record: &Record, is_needed: impl FnOnce() -> bool) -> bool {
         let length = record.as_bytes().len();
-        let is_large = length > MAX_UNCHECKED_RECORD_LENGTH;
-        if record.header().kind == RecordKind::Effects || is_large {
-            let is_needed = || stream.is_some_and(|stream| stream.has_in_tail(record));
+        if needs_spare_space(record) {
             let is_exhausted = self.level == DiskSpace::Exhausted;
             if self.spare_bytes <= self.tail_bytes || (is_exhausted && !is_needed()) {
                 return false;

@@ -108,13 +108,11 @@ impl Replica {
     /// The slot is attached in the request's epoch.
     pub(super) fn handle_witness_request(&mut self, request: WitnessRequest) {
         let WitnessRequest { slot, partner, commit_lsn, .. } = request;
-        let has_space = !self.is_disk_full();
         let state = self.slots.get_mut(slot).expect("an attached slot is hosted");
         let is_repeated =
             state.get_witness_session().is_some_and(|session| session.partner == partner);
         // A replica that has lost data may have been one of the two holders of its gap (I9).
-        let is_able = state.trust != Trust::Stale && has_space;
-        if is_repeated || !is_able || !state.peers.contains(&partner) {
+        if is_repeated || state.trust == Trust::Stale || !state.peers.contains(&partner) {
             return;
         }
         let session = WitnessSession {
@@ -185,9 +183,10 @@ impl Replica {
             && missing_lsn != records.last().map(|last| last.header().lsn + 1)
     }
 
-    /// Starts to acknowledge for an inactive session. One that lacks adopted records is dropped, and
-    /// its owner asks again.
+    /// Starts to acknowledge for an inactive session. One that lacks adopted records or disk space is
+    /// dropped, and its owner asks again.
     pub(super) fn activate_session(&mut self, slot: Slot) {
+        let is_disk_full = self.is_disk_full();
         let state = self.slots.get_mut(slot).expect("the slot is hosted");
         let (Some(hole_end), is_complete) =
             (state.find_hole_end(), state.find_missing_adopted_lsn().is_none())
@@ -201,18 +200,23 @@ impl Replica {
         else {
             return;
         };
+        let (partner, adopted_records) =
+            (session.partner, std::mem::take(&mut session.adopted_records));
         session.is_active = true;
+        let records = adopted_records.into_iter().chain(stream.held_records.clone().into_records());
+        let records = Vec::from_iter(records.filter(|record| record.header().lsn > hole_end));
+        if is_disk_full && !records.iter().all(|record| self.space.reserve_space(record, || true)) {
+            stream.witness_session = None;
+            return;
+        }
         let mut obligation = Obligation {
-            partners: vec![session.partner],
+            partners: vec![partner],
             history: stream.history.clone(),
             first_lsn: hole_end + 1,
             last_lsn: stream.next_lsn - 1,
         };
         previous.inspect(|previous| obligation.include(previous));
-        let adopted_records = std::mem::take(&mut session.adopted_records);
-        let records = adopted_records.into_iter().chain(stream.held_records.clone().into_records());
-        let appends =
-            records.filter(|record| record.header().lsn > hole_end).map(WitnessWrite::Append);
+        let appends = records.into_iter().map(WitnessWrite::Append);
         let writes =
             [WitnessWrite::Obligation(slot, obligation.clone())].into_iter().chain(appends);
         self.queue.writes.extend(writes.map(DiskWrite::Witness));

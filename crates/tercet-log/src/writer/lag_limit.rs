@@ -4,6 +4,9 @@
 //! then have two copies, and catching up costs more than the stream would have. Its writes therefore
 //! wait for a replica that lags, but keep a least rate, so a replica that is stalled or far slower
 //! than the others is still dropped. Other clients' writes never wait for it (I11).
+//!
+//! A witness acknowledges faster than it catches up, and its witness log grows meanwhile. It
+//! therefore counts as lagging, whatever its queue is, and leaves only `MIN_TICK_BYTES`.
 
 use std::iter::zip;
 use std::time::Duration;
@@ -29,6 +32,7 @@ pub(super) struct LagLimit {
     mean_tick_bytes: usize,
     /// By how much the bytes before this tick exceed each of the least rates.
     surplus_bytes: [usize; 2],
+    is_witness: bool,
 }
 
 impl LagLimit {
@@ -38,10 +42,12 @@ impl LagLimit {
     }
 
     fn get_min_tick_bytes(&self) -> [usize; 2] {
-        [MIN_TICK_BYTES, self.mean_tick_bytes / MAX_SLOWDOWN]
+        let long_bytes = self.mean_tick_bytes / MAX_SLOWDOWN;
+        [MIN_TICK_BYTES, if self.is_witness { MIN_TICK_BYTES } else { long_bytes }]
     }
 
-    pub fn start_tick(&mut self, lag_bytes: usize) {
+    pub fn start_tick(&mut self, lag_bytes: usize, is_witness: bool) {
+        self.is_witness = is_witness;
         let tick_bytes = std::mem::take(&mut self.tick_bytes);
         if lag_bytes < WAIT_LAG_BYTES / 2 || tick_bytes > self.mean_tick_bytes {
             self.mean_tick_bytes = (self.mean_tick_bytes * (AVERAGED_TICK_COUNT - 1) + tick_bytes)
@@ -59,6 +65,6 @@ impl LagLimit {
         zip(self.surplus_bytes, self.get_min_tick_bytes())
             .all(|(surplus, min_bytes)| surplus + self.tick_bytes > min_bytes)
             && silence < MAX_SILENCE
-            && count_lag_bytes() > WAIT_LAG_BYTES
+            && (self.is_witness || count_lag_bytes() > WAIT_LAG_BYTES)
     }
 }

@@ -90,8 +90,8 @@ impl Outbox {
         self.lag_limit.must_wait(count_lag_bytes, now.duration_since(self.delivery.progress_time))
     }
 
-    pub fn sample_delivery(&mut self, now: Time) {
-        self.lag_limit.start_tick(self.count_lag_bytes());
+    pub fn sample_delivery(&mut self, is_witness: bool, now: Time) {
+        self.lag_limit.start_tick(self.count_lag_bytes(), is_witness);
         self.delivery.add_sample(now);
         self.bulk_start_time =
             (!self.bulk_queues.is_empty()).then(|| self.bulk_start_time.unwrap_or(now));

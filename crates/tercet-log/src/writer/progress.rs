@@ -126,10 +126,10 @@ impl Writer {
     /// Sends commit LSNs that no record has carried, and drops replicas that lag too far. Records
     /// that a commit waits for do not count as lag.
     pub(super) fn check_links(&mut self, now: Time) {
-        let mut lagging_nodes = Vec::new();
+        let (mut lagging_nodes, witness_nodes) = (Vec::new(), self.list_witness_nodes());
         for (&node, link) in &mut self.links.by_node {
             let Some(outbox) = &mut link.outbox else { continue };
-            outbox.sample_delivery(now);
+            outbox.sample_delivery(witness_nodes.contains(&node), now);
             if outbox.count_lag_bytes() > self.uncommitted_bytes + MAX_REPLICA_LAG_BYTES
                 || outbox.get_bulk_silence(now) >= COMMIT_TIMEOUT
             {

@@ -128,6 +128,15 @@ impl Writer {
         }
     }
 
+    /// The nodes that have acknowledged records which only their witness logs hold.
+    pub(super) fn list_witness_nodes(&self) -> BTreeSet<NodeId> {
+        let find_witness = |(&(slot, node), _): (&(Slot, NodeId), &Epoch)| {
+            let writer = self.slots.get(slot)?;
+            (writer.get_witnessed_lsn(node) > writer.get_durable_lsn(node)).then_some(node)
+        };
+        self.witness_schedule.obligated_replicas.iter().filter_map(find_witness).collect()
+    }
+
     /// Releases the witnesses whose peers form a quorum again. Until then, the loss of a witness's
     /// partner would make claims wait for its whole catch-up.
     pub(super) fn release_witnesses(&mut self, now: Time) {

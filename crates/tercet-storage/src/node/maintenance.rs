@@ -18,6 +18,9 @@ const FULL_DISK_FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 /// much cheaper to copy than snapshots.
 const PEER_RETAINED_WAL_BYTES: u64 = 2 << 30;
 const PEER_RETENTION_DURATION: Duration = Duration::from_secs(30);
+/// The disk counts as full once the witness log exceeds the surplus divided by this. The log is
+/// removed only after the slots' own logs have received its records, and the gaps before them.
+const WITNESS_LOG_DIVISOR: u64 = 2;
 
 pub(super) struct MaintenanceState {
     identity: Identity,
@@ -134,6 +137,9 @@ impl<F: FileSystem> StorageNode<F> {
         let disk_space = match is_full {
             true if space.is_exhausted => DiskSpace::Exhausted,
             true => DiskSpace::Low,
+            false if statistics.witness_log_bytes > space.surplus_bytes / WITNESS_LOG_DIVISOR => {
+                DiskSpace::Low
+            }
             false => DiskSpace::Available,
         };
         let mut replica = self.lock_replica();

@@ -208,3 +208,33 @@ fn writes_resume_within_the_outage_limit_if_both_remaining_replicas_lag() {
     });
     limits.check_value("the time without writes", start_time.elapsed());
 }
+
+/// The writes outrun the witness's copy, so its witness log would fill the disk.
+#[test]
+fn witness_leaves_space_for_its_own_catch_up_and_for_a_takeover() {
+    let builder = Cluster::builder().compute_nodes(1).env("TERCET_MEMTABLE_SIZE", "4MiB");
+    let mut cluster = builder.start();
+    let [witness, peer, partner] = cluster.find_nodes(Role::Storage).try_into().unwrap();
+    let proxy = Proxy::insert_before_node(&mut cluster, partner, f64::INFINITY);
+    cluster.kill(witness);
+    cluster.connect().call_until_success(["SET", "{key}:gap", "record in the gap"]);
+    proxy.set_held_text(Some("record in the gap"));
+    cluster.kill(peer);
+    cluster.node_mut(witness).set_flag("--max-disk-usage", "256MiB");
+    cluster.restart(witness);
+
+    let (mut client, value) = (cluster.connect(), "x".repeat(VALUE_BYTES as usize / 4));
+    let mut written_bytes = 0;
+    wait_until("the witness's disk is full", Duration::from_secs(60), || {
+        let reply = client.call(["SET", "key", &value]);
+        written_bytes += if reply.is_ok() { value.len() } else { 0 };
+        reply.as_error().is_some_and(|error| error.starts_with("DISKFULL"))
+    });
+    assert!(written_bytes < 100 << 20, "the witness log took {written_bytes} bytes");
+    cluster.restart(cluster.find_nodes(Role::Compute)[0]);
+    assert_eq!(cluster.connect().call_until_success(["DEL", "key"]).as_integer(), Some(1));
+    assert_eq!(read_metric(&cluster, witness, "disk_full"), Some(1));
+
+    proxy.set_held_text(None);
+    cluster.connect().call_until_success(["SET", "key", "new"]);
+}

@@ -74,3 +74,35 @@ fn witness_reads_its_own_log_once_the_gap_before_it_is_closed() {
     let [request] = harness.replica.poll_copy_requests(harness.now).try_into().unwrap();
     assert_eq!(request.storage_node, NODE);
 }
+
+#[test]
+fn full_disk_witnesses_the_start_of_a_claim() {
+    for level in [DiskSpace::Low, DiskSpace::Exhausted] {
+        let (mut harness, _) = Harness::with_records(2);
+        harness.replica.handle_disk_space(level);
+        harness.replica.set_spare_bytes(0);
+        let claimant = harness.connect(&[(1, 1), (2, 100)]);
+        start_witness(&mut harness, claimant, SLOT);
+        harness.append(claimant, [100]);
+        assert_eq!(harness.sync().witnessed_lsns, [100], "{level:?}");
+    }
+}
+
+#[test]
+fn full_disk_witnesses_data_only_on_request_and_while_it_fits() {
+    for (spare_bytes, expected_lsns) in [(1000, vec![101]), (0, vec![])] {
+        let (mut harness, owner) = Harness::with_records(2);
+        start_witness(&mut harness, owner, SLOT);
+        harness.append(owner, [100]);
+        assert_eq!(harness.sync().witnessed_lsns, [100]);
+        harness.commit(owner, 100);
+        harness.replica.handle_disk_space(DiskSpace::Low);
+        harness.replica.set_spare_bytes(spare_bytes);
+        harness.append(owner, [101]);
+        assert_eq!(harness.sync().witnessed_lsns, []);
+        let request =
+            WitnessRequest { slot: SLOT, epoch: owner.epoch(), partner: PEERS[0], commit_lsn: 100 };
+        harness.send(owner, WriterMessage::Witness(vec![request]));
+        assert_eq!(harness.sync().witnessed_lsns, expected_lsns, "spare_bytes {spare_bytes}");
+    }
+}

@@ -55,3 +55,33 @@ fn waiting_claim_asks_for_a_witness_unless_a_replica_changes() {
         assert_eq!(take_messages(&mut writer, B), Vec::from_iter(expected));
     }
 }
+
+#[test]
+fn bulk_load_waits_for_a_witness_until_its_own_log_has_the_records() {
+    let mut writer = start_serving();
+    writer.handle_connected(C);
+    let mut now = START;
+    let mut run_tick = |writer: &mut Writer, is_witness: bool| {
+        (0..20).for_each(|_| drop(append_payload(writer, 0, &[0; 100_000])));
+        now = now + TICK_INTERVAL;
+        let lsn = writer.slots.get(0).unwrap().last_lsn;
+        let progress = SlotProgress { slot: 0, epoch: EPOCH, lsn };
+        for node in [A, B] {
+            take_records(writer, node);
+            let message = match node == B && is_witness {
+                true => ReplicaMessage::Witnessed(vec![(progress, A)]),
+                false => {
+                    let mark = DiskMark::default();
+                    ReplicaMessage::Acknowledged { slots: vec![progress], mark, processed_bytes: 0 }
+                }
+            };
+            writer.handle_message(node, message, now);
+            writer.handle_message(node, ReplicaMessage::Throttled, now);
+        }
+        writer.handle_timeout(now);
+        writer.links.get_outbox(B).unwrap().delays_bulk_loads(0, now)
+    };
+    assert!(!run_tick(&mut writer, false));
+    assert!(run_tick(&mut writer, true));
+    assert!(!run_tick(&mut writer, false));
+}
