@@ -36,17 +36,28 @@ const MAX_BACKOFF_FACTOR: u32 = 8;
 const OVERLOAD_DELAY_DIVISOR: u32 = 10;
 /// A raise doubles the limit, to at least the node's share divided by this.
 const FIRST_STEP_DIVISOR: usize = 4;
+/// The nodes divided by this may have a limit. Load that makes each recipient late in turn must not
+/// spread through the cluster.
+const LIMITED_NODE_DIVISOR: usize = 3;
+const COLD_LIMITED_NODE_DIVISOR: usize = 10;
 
 struct History {
     change_time: Time,
     backoff_factor: u32,
     /// If the last change was a raise, the limit before it.
     previous_slot_count: Option<usize>,
+    /// The limit was set in a cold start, and ends with it.
+    is_provisional: bool,
 }
 
 impl History {
     fn new(now: Time) -> Self {
-        Self { change_time: now, backoff_factor: 1, previous_slot_count: None }
+        Self {
+            change_time: now,
+            backoff_factor: 1,
+            previous_slot_count: None,
+            is_provisional: false,
+        }
     }
 
     fn get_delay(&self) -> Duration {
@@ -59,6 +70,8 @@ pub struct OffloadPlanner {
     lateness: LatenessTracker,
     /// Of the nodes that have a limit, or whose limit a recent raise has ended.
     histories: BTreeMap<NodeId, History>,
+    /// See [`is_cluster_cold`].
+    is_cold: bool,
 }
 
 impl OffloadPlanner {
@@ -73,7 +86,15 @@ impl OffloadPlanner {
         } else if self.lateness.add_samples(round, || find_moving_nodes(round))
             && !topology.are_moves_frozen
         {
+            let is_cold = is_cluster_cold(round);
+            if std::mem::replace(&mut self.is_cold, is_cold) && !is_cold {
+                self.lateness = LatenessTracker::default();
+            }
             self.histories.retain(|node, history| {
+                if history.is_provisional && !is_cold {
+                    limits.remove(node);
+                    return false;
+                }
                 let is_recent = now < history.change_time + history.get_delay();
                 limits.contains_key(node) || (is_recent && history.previous_slot_count.is_some())
             });
@@ -112,10 +133,13 @@ impl OffloadPlanner {
         });
         let mut offloader = Offloader::new(round, targets.collect());
         let moving_nodes = find_moving_nodes(round);
+        let mut max_limit_count = active_nodes.len() / LIMITED_NODE_DIVISOR;
+        if self.is_cold {
+            max_limit_count =
+                max_limit_count.min(1.max(active_nodes.len() / COLD_LIMITED_NODE_DIVISOR));
+        }
         for (node, speed_deficit) in late_nodes {
-            // Load that makes each recipient late in turn must not spread through the cluster.
-            let may_limit =
-                limits.contains_key(&node) || 3 * (limits.len() + 1) <= active_nodes.len();
+            let may_limit = limits.contains_key(&node) || limits.len() < max_limit_count;
             if !may_limit || moving_nodes.contains(&node) {
                 continue;
             }
@@ -126,7 +150,8 @@ impl OffloadPlanner {
             if moved_count > 0 {
                 limits.insert(node, slot_count.saturating_sub(moved_count));
                 self.lateness.remove_samples(node);
-                let history = self.histories.entry(node).or_insert(History::new(now));
+                let new_history = History { is_provisional: self.is_cold, ..History::new(now) };
+                let history = self.histories.entry(node).or_insert(new_history);
                 history.change_time = now;
                 if history.previous_slot_count.take().is_some() {
                     history.backoff_factor = MAX_BACKOFF_FACTOR.min(2 * history.backoff_factor);
@@ -156,6 +181,20 @@ impl OffloadPlanner {
         *slot_count = (2 * *slot_count).max(share_count.div_ceil(FIRST_STEP_DIVISOR));
         *slot_count < share_count
     }
+}
+
+/// Whether a third of the owners are loading most of their slots. Their rates and late times then also
+/// depend on how far each has come.
+fn is_cluster_cold(round: &Round) -> bool {
+    let mut slot_counts = BTreeMap::<NodeId, usize>::new();
+    for (range, placement) in round.topology.slots.ranges() {
+        *slot_counts.entry(placement.assigned_owner.node).or_default() += range.slot_count();
+    }
+    let loading_nodes = round.liveness.iter_compute_reports().filter(|(node, report)| {
+        let loading_count = report.partly_resident_slot_count as usize;
+        slot_counts.get(node).is_some_and(|&slot_count| 2 * loading_count > slot_count)
+    });
+    3 * loading_nodes.count() >= slot_counts.len()
 }
 
 /// A node's capacity falls faster than its speed, because its smaller batches cost more per request.

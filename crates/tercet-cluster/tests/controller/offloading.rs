@@ -336,6 +336,28 @@ fn nothing_moves_if_a_third_or_all_of_the_nodes_are_late() {
 }
 
 #[test]
+fn cold_start_limits_a_tenth_of_the_nodes_and_only_until_it_ends() {
+    let mut model = Model::start(1);
+    let set_loading_slots = |model: &mut Model, slot_count| {
+        for mock in model.cluster.nodes.values_mut() {
+            mock.loading_slot_count = slot_count as u32;
+        }
+    };
+    let count_limited_nodes = |model: &Model| {
+        model.nodes.iter().filter(|&&node| model.collect_owners(node) != [node].into()).count()
+    };
+    set_loading_slots(&mut model, SHARE);
+    model.machines.values_mut().take(3).for_each(|entry| *entry = HALF_SPEED);
+    model.run_for(MINUTE);
+    assert_eq!(count_limited_nodes(&model), 1);
+
+    set_loading_slots(&mut model, 0);
+    model.machines.values_mut().for_each(|entry| *entry = HEALTHY);
+    model.run_for(MINUTE);
+    assert_eq!(count_limited_nodes(&model), 0);
+}
+
+#[test]
 fn nothing_moves_for_noise_or_a_burst() {
     for seed in 0..4 {
         let mut model = Model::start(seed);
