@@ -223,7 +223,7 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
 
     /// `mark` is from [`StorageNode::seal_mark`](super::StorageNode::seal_mark). Call before [`Self::start_boot`].
     pub fn compare_final_mark(&mut self, mark: VolatileMark) {
-        self.marks.compare_mark(mark);
+        self.marks.compare_final_mark(mark);
     }
 
     /// Call before [`Self::start_boot`].

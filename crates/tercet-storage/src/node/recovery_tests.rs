@@ -99,6 +99,9 @@ fn final_mark_proves_only_the_disk_with_which_its_process_stopped() {
             expected,
             "{is_rolled_back}, {later_boot_count}"
         );
+        recovered.require_all_replicas().unwrap();
+        recovered.compare_final_mark(mark);
+        assert!(!recovered.marks.is_disk_current());
     }
 }
 

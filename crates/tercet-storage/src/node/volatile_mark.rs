@@ -73,8 +73,18 @@ impl MarkRecorder {
         recorder
     }
 
+    /// Controllers that were restored from a backup can have a `mark` that this machine knows to be old.
+    pub fn compare_final_mark(&mut self, mark: VolatileMark) {
+        let stored = self.store.as_ref().and_then(|store| store.load_mark(self.disk_uuid));
+        if !self.is_trust_refused
+            && stored.is_none_or(|stored| stored.disk.boot_count <= mark.disk.boot_count)
+        {
+            self.compare_mark(mark);
+        }
+    }
+
     /// `stored` covers all replies of a process that has ended.
-    pub fn compare_mark(&mut self, stored: VolatileMark) {
+    fn compare_mark(&mut self, stored: VolatileMark) {
         // A later boot may have run on another machine.
         if stored.disk.boot_count == self.recovered.disk.boot_count
             && stored.disk.wal_position <= self.recovered.disk.wal_position
