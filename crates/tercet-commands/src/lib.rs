@@ -46,7 +46,7 @@ pub use flags::{AclCategories, CommandFlags, KeyFlags};
 pub use glob::{check_glob, get_literal_prefix, matches_glob};
 pub use handlers::exec_conditions::{EXEC_CONDITIONS, make_abort_error};
 pub use handlers::scan::ScanOptions;
-pub use handlers::standby::{check_standby_id, is_slot_complete};
+pub use handlers::standby::{check_standby_id, is_slot_complete, visit_changed_keys};
 pub use keys::MAX_COLLECTION_KEY_BYTES;
 pub use lookup::{find_command, get_all_commands, resolve_command};
 pub use refusal::Refusal;

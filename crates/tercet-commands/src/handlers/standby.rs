@@ -155,13 +155,14 @@ pub(crate) fn execute_apply(context: &mut Context, arguments: &[&[u8]]) -> Comma
     Ok(())
 }
 
-fn visit_changed_keys<'a>(effects: &'a [u8], mut visit: impl FnMut(&'a [u8], Requirement<'a>)) {
+/// Visits what a standby must have in memory to apply `effects`.
+pub fn visit_changed_keys<'a>(effects: &'a [u8], mut visit: impl FnMut(&'a [u8], Requirement<'a>)) {
     let (mut previous_need, mut replaced_key) = (None, None);
     for effect in decode_effects(effects).flatten() {
         // A collection can exceed the node's memory, as on the source.
         let requirement = match (effect.class(), effect.opcode, effect.member) {
             (EffectClass::Clear, ..) => return,
-            (_, Opcode::Delete, _) => Requirement::Metadata,
+            // That includes deletions, of which one record can have more than fit in memory.
             (EffectClass::Replacement, ..) => {
                 replaced_key = Some(effect.key);
                 continue;

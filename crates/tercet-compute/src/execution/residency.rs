@@ -255,11 +255,16 @@ impl Execution {
         let (start, old_bytes) = (std::time::Instant::now(), table.memory_bytes());
         node.running_scripts.begin_fetch(slot);
         let is_thrashing = residency.is_slot_thrashing(slot);
-        let declared_keys = LazyCell::new(|| HashSet::<_>::from_iter(spec.get_keys(arguments)));
+        let needed_keys = LazyCell::new(|| {
+            let mut keys = HashSet::<_>::from_iter(spec.get_keys(arguments));
+            // STANDBY APPLY declares only its marker.
+            spec.visit_requirements(arguments, |key, _| _ = keys.insert(key));
+            keys
+        });
         let is_pinned = |key: &[u8]| {
             has_missed_keys
                 || observers.as_ref().is_some_and(|observers| observers.is_waiter_key(key))
-                || declared_keys.contains(key)
+                || needed_keys.contains(key)
         };
         let (fetched_memory, now_ms) = (&mut self.fetched_memory, self.now_ms);
         let mut counted_bytes = old_bytes;

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
 use tercet_cluster::{PromotionId, StandbyRole};
+use tercet_commands::{Requirement, visit_changed_keys};
 use tercet_controller_client::ControllerClient;
 use tercet_data::End;
 use tercet_data::effect::{EffectEncoder, Opcode, decode_effects};
@@ -63,6 +64,8 @@ struct Calls {
     effects: Vec<u8>,
     position: Option<Position>,
     key_hashes: HashSet<u64>,
+    /// The keys that the standby must load whole. One record needs all of them, so they fit as on the source.
+    whole_keys: HashSet<Vec<u8>>,
     removal_count: usize,
     awaits_snapshot: bool,
 }
@@ -105,6 +108,7 @@ impl Calls {
         if let Some(position) = self.position.take() {
             let effects = std::mem::take(&mut self.effects);
             self.key_hashes.clear();
+            self.whole_keys.clear();
             self.removal_count = 0;
             self.add_call(
                 target,
@@ -179,6 +183,7 @@ impl Writer {
             effects: Vec::new(),
             position: None,
             key_hashes: HashSet::new(),
+            whole_keys: HashSet::new(),
             removal_count: 0,
             awaits_snapshot,
         }
@@ -309,7 +314,15 @@ impl StandbySink {
             .flatten()
             .filter(|effect| effect.opcode == Opcode::RemoveMember);
         let removal_count = removals.count();
+        let mut whole_keys = HashSet::new();
+        visit_changed_keys(&effects, |key, requirement| {
+            if requirement == Requirement::WholeKey {
+                whole_keys.insert(key.to_vec());
+            }
+        });
         if has_excess_keys
+            || !(whole_keys.is_subset(&calls.whole_keys)
+                || whole_keys.is_superset(&calls.whole_keys))
             || calls.removal_count + removal_count > CALL_REMOVAL_COUNT
             || calls.effects.len() + effects.len() > MAX_CALL_BYTES
         {
@@ -325,6 +338,7 @@ impl StandbySink {
             }
         }
         calls.position = Some(position);
+        calls.whole_keys.extend(whole_keys);
         calls.removal_count += removal_count;
         if calls.effects.len() >= CALL_BYTES {
             calls.finish_records(&writer.target);

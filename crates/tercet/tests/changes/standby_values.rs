@@ -1,9 +1,10 @@
 //! Values and writes that exceed the standby's limit on a request.
 
-use tercet_testkit::{Cluster, ClusterClient, Role};
+use tercet_testkit::{Cluster, ClusterClient, DEFAULT_TIMEOUT, Role, wait_until};
 
 use crate::data_set::*;
 use crate::standby::*;
+use crate::support::Tool;
 
 /// Above the standby's `--max-request-buffer`.
 const ELEMENT_BYTES: usize = 6 << 20;
@@ -106,6 +107,8 @@ fn collections_are_updated_without_being_loaded() {
 
     let node = standby.find_nodes(Role::Compute)[0];
     standby.restart(node);
+    let is_listening = || std::net::TcpStream::connect(&standby.node(node).address).is_ok();
+    wait_until("the node listens", DEFAULT_TIMEOUT, is_listening);
     let count_loads = || standby.read_log(node).matches("loaded a large key").count();
     let old_count = count_loads();
 
@@ -114,5 +117,68 @@ fn collections_are_updated_without_being_loaded() {
 
     assert_eq!(count_loads(), old_count);
     wait_for_equal_keys(&source, &standby);
+    assert!(!exporter.read_log().contains("again"), "{}", exporter.read_log());
+}
+
+const BITMAP_KEYS: [&str; 5] = ["{a}0", "{a}1", "{a}2", "{a}3", "{a}4"];
+
+/// Returns a source, and a standby that has each of its bitmaps, but has memory for only two.
+fn start_standby_with_bitmaps() -> (Cluster, Cluster, Tool) {
+    let source = Cluster::builder().compute_nodes(1).start();
+    let standby = Cluster::builder().compute_nodes(1).env("TERCET_MAX_MEMORY", "40MiB").start();
+    let mut exporter = start_export(&source, &standby, &["--slots", "15494-15495"]);
+    for key in BITMAP_KEYS {
+        source.connect().call_until_success(["SETBIT", key, "160000000", "1"]);
+        wait_for_reply(&mut standby.connect(), &format!("GETBIT {key} 160000000"), 1);
+    }
+    exporter.stop();
+    (source, standby, exporter)
+}
+
+#[test]
+fn separate_writes_reach_the_standby_although_their_keys_together_exceed_its_memory() {
+    let (source, standby, mut exporter) = start_standby_with_bitmaps();
+    for key in BITMAP_KEYS {
+        source.connect().call_until_success(["SETBIT", key, "7", "1"]);
+    }
+    exporter.restart();
+    for key in BITMAP_KEYS.iter().rev() {
+        wait_for_reply(&mut standby.connect(), &format!("GETBIT {key} 7"), 1);
+    }
+    assert!(!exporter.read_log().contains("again"), "{}", exporter.read_log());
+}
+
+#[test]
+fn standby_evicts_no_key_of_the_write_that_it_is_applying() {
+    let (source, standby, mut exporter) = start_standby_with_bitmaps();
+    let script = "for _, key in ipairs(KEYS) do redis.call('SETBIT', key, 7, 1) end";
+    source.connect().call_until_success([&["EVAL", script, "5"][..], &BITMAP_KEYS].concat());
+    exporter.restart();
+    for key in BITMAP_KEYS {
+        wait_for_reply(&mut standby.connect(), &format!("GETBIT {key} 7"), 1);
+    }
+}
+
+#[test]
+fn one_write_deletes_more_keys_than_fit_in_the_memory_of_the_standby() {
+    let source = Cluster::builder().compute_nodes(1).start();
+    let standby = Cluster::builder().compute_nodes(1).env("TERCET_MAX_MEMORY", "20MiB").start();
+    let (mut client, mut standby_client) = (source.connect(), standby.connect());
+    let exporter = start_export(&source, &standby, &[]);
+    let run_script = |client: &mut ClusterClient, call: &str, first: usize, last: usize| {
+        let script = format!("for index = {first}, {last} do redis.call({call}) end");
+        assert_eq!(client.call_until_success(["EVAL", &script, "1", "a"]).as_error(), None);
+    };
+    for first in (0..12_000).step_by(200) {
+        run_script(&mut client, "'SET', '{a}' .. index, ('x'):rep(6000)", first, first + 199);
+    }
+    wait_for_reply(&mut standby_client, "EXISTS {a}11999", 1);
+
+    run_script(&mut client, "'UNLINK', '{a}' .. index", 10, 11_999);
+
+    wait_for_reply(&mut standby_client, "EXISTS {a}11999", 0);
+    wait_for_equal_keys(&source, &standby);
+    let key_count = standby_client.call_until_success(["DBSIZE"]).as_integer();
+    assert_eq!(key_count, Some(10 + tercet_log::SLOT_COUNT as i64), "each slot has a marker");
     assert!(!exporter.read_log().contains("again"), "{}", exporter.read_log());
 }
