@@ -8,7 +8,7 @@ use super::client_filters::make_address_filter;
 use super::{
     ServerContext, parse_integer, parse_keyword, parse_switch, parse_timeout_ms, quote_argument,
 };
-use crate::clients::{BlockState, describe_client};
+use crate::clients::{BlockState, Client, describe_client};
 use crate::replication::read_time;
 use crate::session::ReplyMode;
 use crate::worker::TimeSlice;
@@ -33,6 +33,25 @@ pub(super) fn parse_client_name(name: &[u8]) -> CommandResult<String> {
     parse_printable(name, "Client names")
 }
 
+pub(crate) fn set_library_attribute(
+    client: &Client,
+    attribute: &[u8],
+    value: &[u8],
+) -> CommandResult {
+    let name = quote_argument(attribute);
+    let is_name = match &*parse_keyword(attribute) {
+        "lib-name" => true,
+        "lib-ver" => false,
+        _ => return Err(format!("Unrecognized option '{name}'").into()),
+    };
+    let value = parse_printable(value, &name)?;
+    client.update_identity(|identity| match is_name {
+        true => identity.library_name = value,
+        false => identity.library_version = value,
+    });
+    Ok(())
+}
+
 impl ServerContext<'_> {
     pub(super) fn set_client_flag(&mut self, flag: char, is_set: bool) {
         self.session.client.set_flag(flag, is_set);
@@ -55,17 +74,7 @@ impl ServerContext<'_> {
         attribute: &[u8],
         value: &[u8],
     ) -> CommandResult {
-        let name = quote_argument(attribute);
-        let is_name = match &*parse_keyword(attribute) {
-            "lib-name" => true,
-            "lib-ver" => false,
-            _ => return Err(format!("Unrecognized option '{name}'").into()),
-        };
-        let value = parse_printable(value, &name)?;
-        self.session.client.update_identity(|identity| match is_name {
-            true => identity.library_name = value,
-            false => identity.library_version = value,
-        });
+        set_library_attribute(&self.session.client, attribute, value)?;
         self.reply.write_ok();
         Ok(())
     }

@@ -33,6 +33,7 @@ use tercet_scripting::Invocation;
 
 pub(crate) use tercet_commands::make_abort_error;
 
+pub(crate) use self::client::set_library_attribute;
 pub(crate) use self::context::ServerContext;
 pub(crate) use self::cross_slot::Aggregation;
 pub(crate) use self::fence::Fence;
@@ -205,7 +206,7 @@ impl ServerContext<'_> {
             PubsubChannels => self.execute_pubsub_channels(Global, arguments).await?,
             PubsubShardChannels => self.execute_pubsub_channels(Shard, arguments).await?,
             PubsubNumSub => self.execute_pubsub_numsub(Global, operands),
-            PubsubShardNumSub => self.execute_pubsub_numsub(Shard, operands),
+            PubsubShardNumSub => self.execute_pubsub_shardnumsub(operands)?,
             PubsubNumPat => self.execute_pubsub_numpat(),
         }
         Ok(())

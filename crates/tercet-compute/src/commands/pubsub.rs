@@ -111,6 +111,16 @@ impl ServerContext<'_> {
         self.reply.write_count(pattern_count);
     }
 
+    pub(super) fn execute_pubsub_shardnumsub(&mut self, channels: &[&[u8]]) -> CommandResult {
+        if self.session.client.get_profile().probes_for_shard_channels
+            && matches!(channels, [] | [b"0"])
+        {
+            return Err("this is Redisson's probe for shard channels, which it would lose when a slot moves".into());
+        }
+        self.execute_pubsub_numsub(ChannelKind::Shard, channels);
+        Ok(())
+    }
+
     pub(super) fn execute_pubsub_numsub(&mut self, kind: ChannelKind, channels: &[&[u8]]) {
         let (subscriptions, role) =
             (&self.node.slots.subscriptions, self.session.client.endpoints.role);

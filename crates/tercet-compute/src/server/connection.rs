@@ -171,15 +171,15 @@ impl Connection {
     /// Must be polled with the session's waker.
     pub async fn close(mut self: Box<Self>) {
         let is_killed = self.session.is_killed();
-        let linger_timeout =
-            if self.session.must_avoid_reset() { LONG_LINGER_TIMEOUT } else { LINGER_TIMEOUT };
+        let must_avoid_reset = self.session.must_avoid_reset() && !is_killed;
+        let linger_timeout = if must_avoid_reset { LONG_LINGER_TIMEOUT } else { LINGER_TIMEOUT };
         self.transport.shut_down();
         self.session.close().await;
         let Self { transport, session, _count_guard, .. } = *self;
         drop(session);
-        if !is_killed {
-            let discard = poll_fn(|context| transport.poll_end_of_input(context.waker()));
-            _ = timeout(linger_timeout, discard).await;
-        }
+        // After CLIENT KILL, the connection no longer counts.
+        let _count_guard = (!is_killed).then_some(_count_guard);
+        let discard = poll_fn(|context| transport.poll_end_of_input(context.waker()));
+        _ = timeout(linger_timeout, discard).await;
     }
 }

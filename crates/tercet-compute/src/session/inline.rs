@@ -126,6 +126,7 @@ impl Batch {
             .then(|| RequestHasher::hash_command(slot, spec, arguments));
         if request.is_some_and(|request| {
             node.ownership.doubts.refuses_write(request, false, self.arrival.monotonic)
+                || state.is_write_overdue()
         }) || (is_inline_write
             && !state.try_order_write(slot, spec, arguments, self.now.monotonic))
         {

@@ -1,16 +1,17 @@
 //! Computes the digest of each write, refuses those that are [in doubt](tercet_pipeline::SlotDoubts), and
 //! reports the others to the replicas for as long as their replies are undelivered.
 
+use std::os::fd::RawFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
 
 use tercet_commands::{
-    CommandError, CommandResult, CommandSpec, Handler, MAX_INLINE_COST, ServerCommand,
+    CommandError, CommandFlags, CommandResult, CommandSpec, Handler, MAX_INLINE_COST, ServerCommand,
 };
 use tercet_log::message::{REQUEST_ROUND_DURATION, RequestDigest};
 use tercet_log::{Slot, Time};
-use tercet_pipeline::{LoneMulti, RequestHasher};
+use tercet_pipeline::{LoneMulti, MAX_REPLY_DELAY, RequestHasher};
 use tercet_resp::RequestParser;
 use tokio::time::sleep;
 
@@ -34,7 +35,13 @@ pub(crate) async fn run_request_rounds(node: &'static Node) {
             let (mut undelivered, now) = (Vec::new(), read_time());
             for client in node.clients.collect_all() {
                 if client.has_undelivered_writes.load(Relaxed) {
-                    undelivered.extend(client.undelivered_writes.lock().list_renewals(now));
+                    let mut writes = client.undelivered_writes.lock();
+                    undelivered.extend(writes.list_renewals(now));
+                    let mut overdue = writes.take_overdue_writes(now);
+                    let is_lost = || has_unacknowledged_output(client.endpoints.file_descriptor);
+                    overdue.extend(writes.take_lost_replies(now, is_lost));
+                    drop(writes);
+                    node.ownership.doubts.add_writes(&overdue);
                 }
                 if client.activity.has_watches.load(Relaxed) {
                     undelivered.extend(client.watched_keys.lock().list_renewals(now));
@@ -46,6 +53,14 @@ pub(crate) async fn run_request_rounds(node: &'static Node) {
         let min_arrival = read_time().0.saturating_sub(MAX_ADMISSION_DELAY.as_nanos() as u64);
         node.ownership.doubts.remove_expired(Time(min_arrival));
     }
+}
+
+fn has_unacknowledged_output(socket: RawFd) -> bool {
+    let mut byte_count: libc::c_int = 0;
+    // SAFETY: this request changes nothing and writes at most one `c_int`, also if the connection has just
+    // been closed and another file has its descriptor.
+    unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &raw mut byte_count) };
+    byte_count > 0
 }
 
 fn has_exec_without_multi(mut input: &[u8]) -> bool {
@@ -104,8 +119,25 @@ impl SessionState {
     #[inline]
     pub(super) fn report_write(&self, request: RequestDigest, now: Time) {
         self.node.ownership.replicator.report_request(request);
-        self.client.undelivered_writes.lock().record_write(request, now);
+        let mut writes = self.client.undelivered_writes.lock();
+        writes.record_write(request, now);
         self.client.has_undelivered_writes.store(true, Relaxed);
+        writes.set_reply_deadline(self.find_reply_deadline());
+    }
+
+    /// When the library is about to repeat the current write on another connection, without closing this one.
+    #[inline]
+    fn find_reply_deadline(&self) -> Option<Time> {
+        let can_block = |spec: &CommandSpec| spec.flags.contains(CommandFlags::BLOCKING);
+        let has_deadline = self.client.get_profile().repeats_without_closing
+            && !self.client.find_last_command().is_some_and(can_block);
+        has_deadline.then(|| Time(self.client.activity.last_input_ns.get()) + MAX_REPLY_DELAY)
+    }
+
+    /// Such a write must not start, because its retry may have executed.
+    #[inline]
+    pub(super) fn is_write_overdue(&self) -> bool {
+        self.find_reply_deadline().is_some_and(|deadline| deadline <= read_time())
     }
 
     /// Call for the `commands` of an operation that may write to `slot`, with the result of its `admission`.
@@ -119,6 +151,12 @@ impl SessionState {
         if !self.may_repeat_writes() || !is_final || are_repeatable_scripts(commands) {
             return admission;
         }
+        if admission.is_ok() && self.is_write_overdue() {
+            let message = format!(
+                "The write was not executed, because it has waited for over {MAX_REPLY_DELAY:?}, and the client library may have repeated it"
+            );
+            return Err(CommandError::UnknownOutcome(message.into()));
+        }
         let mut hasher = RequestHasher::default();
         for command in commands.iter().copied().flatten() {
             hasher.add_command(command.spec, &command.get_arguments());
@@ -129,8 +167,8 @@ impl SessionState {
             return admission.inspect(|_| self.report_write(request, read_time()));
         }
         ownership.doubts.record_refusal(request);
-        // This node may fail before the refusal is delivered.
-        ownership.replicator.report_request(request);
+        // The refusal can be lost like any reply, and the library then repeats the write again.
+        self.report_write(request, read_time());
         admission.and(Err(self.pipeline.refuse_repeated_write(slot)))
     }
 }

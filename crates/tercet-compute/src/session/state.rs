@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tercet_commands::{CommandError, CommandFlags, CommandResult, CommandSpec, Handler};
+use tercet_commands::{
+    CommandError, CommandFlags, CommandResult, CommandSpec, Handler, ServerCommand,
+};
 use tercet_log::{NodeId, Slot, Time};
 use tercet_pipeline::{
     Outcome, PipelineState, RedirectLoop, RedirectedConnection, RefusedWatches, SlotScope,
@@ -276,6 +278,16 @@ impl SessionState {
     ) -> CommandResult {
         self.user.check_command(spec, arguments).map_err(|denial| {
             self.record_denial(&self.user.name, &denial, origin);
+            // Libraries ignore this error, and their retries are recognized only by their names.
+            if origin == Origin::Client
+                && matches!(spec.handler, Handler::Server(ServerCommand::ClientSetInfo))
+            {
+                _ = crate::commands::set_library_attribute(
+                    &self.client,
+                    arguments[2],
+                    arguments[3],
+                );
+            }
             CommandError::Coded(format!("NOPERM {}", denial.describe(&self.user, false)).into())
         })
     }

@@ -92,6 +92,8 @@ const CONFORMING: ClientProfile = ClientProfile {
     shard_subscriber: ShardSubscriber::Owner,
     repeats_unanswered_writes: false,
     keeps_received_replies: false,
+    repeats_without_closing: false,
+    probes_for_shard_channels: false,
     repeats_pipeline_after_first_error: false,
     repeats_failures_after_first_error: false,
     repeats_writes_after_cluster_down: false,
@@ -326,6 +328,8 @@ const REDIS_RS: ClientProfile = ClientProfile {
 /// Any client that starts with PING looks the same.
 const REDISSON: ClientProfile = ClientProfile {
     repeats_unanswered_writes: true,
+    repeats_without_closing: true,
+    probes_for_shard_channels: true,
     repeats_failures_after_first_error: true,
     ..UNNAMED
 };

@@ -108,6 +108,11 @@ pub struct ClientProfile {
     pub repeats_unanswered_writes: bool,
     /// It then repeats none whose reply it has read. Others may repeat the whole pipeline.
     pub keeps_received_replies: bool,
+    /// After a timeout of 3 s it repeats a write on another connection, and leaves the first one open.
+    pub repeats_without_closing: bool,
+    /// It loses its sharded subscriptions when their slot moves, and uses them for its caches unless
+    /// `PUBSUB SHARDNUMSUB` fails without a channel, or with the channel `0`.
+    pub probes_for_shard_channels: bool,
     /// If a node's first reply is TRYAGAIN or CLUSTERDOWN, it repeats all of that node's requests.
     pub repeats_pipeline_after_first_error: bool,
     /// If a node's first error is retryable, it repeats all that have failed, also with UNKNOWNOUTCOME.

@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub use self::claim::ClaimedRequests;
 pub use self::doubts::SlotDoubts;
 pub use self::torn_transaction::LoneMulti;
-pub use self::undelivered::UndeliveredWrites;
+pub use self::undelivered::{MAX_REPLY_DELAY, UndeliveredWrites};
 use crate::{ClientProfile, PipelineState};
 
 /// Computes the digest of a command, or of a transaction's commands. All nodes must agree on it.

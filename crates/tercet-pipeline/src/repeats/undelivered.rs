@@ -13,6 +13,11 @@ const MAX_WRITE_COUNT: usize = 1 << 16;
 const IDLE_CAPACITY: usize = 64;
 /// Every second round.
 const RENEWAL_INTERVAL: Duration = REQUEST_ROUND_DURATION.saturating_mul(3).checked_div(2).unwrap();
+/// Below the timeout of a library that [repeats without closing](ClientProfile::repeats_without_closing),
+/// by more than a round and the request's transit.
+pub const MAX_REPLY_DELAY: Duration = Duration::from_millis(2500);
+/// Above two retransmissions, and below the libraries' default timeouts.
+const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(1);
 
 /// A library repeats a whole pipeline, so a write stays until the replies behind it have been sent too.
 #[derive(Default)]
@@ -22,7 +27,12 @@ pub struct UndeliveredWrites {
     /// How many of the last ones have executed since the connection was idle. The others may belong to
     /// the same pipeline.
     current_count: usize,
+    /// How many of the last ones belong to the last pipeline, if the connection has been idle since.
+    answered_count: usize,
+    answer_time: Time,
     is_awaited: bool,
+    /// When the client is about to repeat the current writes. Output postpones it.
+    reply_deadline: Option<Time>,
     renewal_time: Time,
 }
 
@@ -34,6 +44,7 @@ impl UndeliveredWrites {
     #[inline]
     pub fn record_write(&mut self, request: RequestDigest, now: Time) {
         if !std::mem::replace(&mut self.is_awaited, true) {
+            self.answered_count = 0;
             self.remove_old_writes(0, now);
         }
         if self.writes.len() == MAX_WRITE_COUNT {
@@ -41,6 +52,33 @@ impl UndeliveredWrites {
         }
         self.writes.push_back((request, now));
         self.current_count += 1;
+    }
+
+    /// Call after [`Self::record_write`], with `None` if the client has no such deadline for that write.
+    pub fn set_reply_deadline(&mut self, deadline: Option<Time>) {
+        self.reply_deadline = deadline.map(|deadline| self.reply_deadline.unwrap_or(deadline));
+    }
+
+    /// Returns the writes that are in doubt because their reply is later than the deadline.
+    pub fn take_overdue_writes(&mut self, now: Time) -> Vec<RequestDigest> {
+        match self.reply_deadline.take_if(|deadline| *deadline <= now) {
+            Some(_) => self.take_doubts(false, false, now),
+            None => Vec::new(),
+        }
+    }
+
+    /// Returns the last pipeline's writes if the client's machine is late in acknowledging their replies.
+    /// The close of such a connection can arrive after the retry. `is_lost` is called once for a pipeline.
+    pub fn take_lost_replies(
+        &mut self,
+        now: Time,
+        is_lost: impl FnOnce() -> bool,
+    ) -> Vec<RequestDigest> {
+        if self.answered_count == 0 || now < self.answer_time + MAX_ACKNOWLEDGEMENT_DELAY {
+            return Vec::new();
+        }
+        let count = std::mem::take(&mut self.answered_count) * usize::from(is_lost());
+        self.writes.iter().rev().take(count).map(|write| write.0).collect()
     }
 
     /// Call if the last write has blocked, and has stopped waiting without an effect or a reply.
@@ -60,9 +98,17 @@ impl UndeliveredWrites {
         now: Time,
     ) {
         let was_idle = !std::mem::replace(&mut self.is_awaited, !is_idle);
+        if is_idle {
+            self.reply_deadline = None;
+        } else if pending_count.is_some() {
+            self.reply_deadline = self.reply_deadline.and(Some(now + MAX_REPLY_DELAY));
+        }
         if is_idle || was_idle {
+            if !(is_idle && was_idle && pending_count.is_none()) {
+                (self.answered_count, self.answer_time) = (self.current_count, now);
+            }
             self.current_count = 0;
-            self.remove_old_writes(0, now);
+            self.remove_old_writes(self.answered_count, now);
         } else if let Some(count) = pending_count.filter(|_| profile.callers == Callers::Several) {
             // A shared connection may never be idle.
             self.remove_old_writes(count, now);
@@ -159,7 +205,32 @@ mod tests {
         let counts = [1200, 1300, 1400].map(|time| writes.list_renewals(make_time(time)).count());
         assert_eq!(counts, [3, 0, 3]);
         writes.finish_turn(find_profile("redis-py"), true, None, make_time(1500));
+        assert_eq!(writes.list_renewals(make_time(2000)).count(), 0);
+        writes.finish_turn(find_profile("redis-py"), true, Some(0), make_time(2100));
         assert!(writes.is_empty());
+    }
+
+    #[test]
+    fn only_the_last_pipeline_is_in_doubt_if_its_replies_stay_unacknowledged() {
+        let cases = [(false, 2200), (false, 2100), (true, 2200)];
+        let counts = cases.map(|(has_later_read, time)| {
+            let (mut writes, profile) = (make_stalled_connection(), find_profile("redis-py"));
+            writes.finish_turn(profile, true, Some(0), make_time(1200));
+            writes.finish_turn(profile, true, has_later_read.then_some(0), make_time(1200));
+            writes.take_lost_replies(make_time(time), || true).len()
+        });
+        assert_eq!(counts, [2, 0, 0]);
+    }
+
+    #[test]
+    fn write_is_in_doubt_once_after_its_reply_deadline_unless_it_can_block() {
+        let counts = [(false, None), (true, None), (false, Some(2))].map(|(can_block, pending)| {
+            let mut writes = make_stalled_connection();
+            writes.set_reply_deadline((!can_block).then_some(make_time(3500)));
+            writes.finish_turn(find_profile("redis-py"), false, pending, make_time(1100));
+            [3400, 3500, 3600].map(|time| writes.take_overdue_writes(make_time(time)).len())
+        });
+        assert_eq!(counts, [[0, 2, 0], [0; 3], [0, 0, 2]]);
     }
 
     #[test]

@@ -4,10 +4,11 @@
 
 use std::time::{Duration, Instant};
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, wait_until};
 
 use crate::forwarding::connect_as;
 use crate::support::{Client, drain_owner, start_single_node};
+use crate::uncommitted_writes::{pause_all_threads, resume_storage};
 
 const REFUSAL: &str = "in which an equal write may have taken effect";
 
@@ -198,4 +199,127 @@ fn blocked_command_of_a_killed_client_is_not_in_doubt() {
     assert!(client.call("CLIENT KILL TYPE normal").as_integer() >= Some(1));
     client.wait_for_reply("INFO clients", "connected_clients:1\\r");
     client.assert_replies("LPUSH a x\nBLPOP a 0", "1 | ['a', 'x']");
+}
+
+#[test]
+fn library_is_recognized_although_its_user_may_not_send_its_name() {
+    let cluster = start_single_node();
+    let mut observer = connect_redis_py(&cluster, "a");
+    observer.assert_replies("ACL SETUSER game on >secret ~* +@read +@write", "+OK");
+    let connect = || {
+        let mut client = Client::connect_to_owner(&cluster, "a");
+        client.assert_replies(
+            "AUTH game secret\nCLIENT SETINFO LIB-NAME redis-py",
+            "+OK | -NOPERM...",
+        );
+        client
+    };
+    let mut client = connect();
+    client.assert_replies("INCR a\nBLPOP {a}empty 0", "1");
+    observer.wait_for_blocked_clients(1);
+    std::thread::sleep(Duration::from_millis(200));
+    client.close();
+    observer.wait_for_reply("INFO clients", "blocked_clients:0");
+    assert_refusal(&mut connect(), "INCR a");
+}
+
+#[test]
+fn write_that_redisson_repeats_after_its_timeout_executes_once() {
+    let cluster = start_single_node();
+    let [mut first, mut second, mut holder] = [(); 3].map(|()| {
+        let mut client = Client::connect_to_owner(&cluster, "a");
+        client.assert_replies("PING", "+PONG");
+        client
+    });
+    holder.assert_replies("CONFIG SET busy-reply-threshold 60000", "+OK");
+    holder.0.send(["EVAL", "while true do end", "1", "a"]).unwrap();
+    // SCRIPT KILL would end the script, so only a command that waits shows that it runs.
+    let mut probe = Client::connect_to_owner(&cluster, "a");
+    probe.0.set_timeout(Duration::from_millis(500));
+    wait_until("the script runs", DEFAULT_TIMEOUT, || probe.0.try_call(["DEL", "{a}b"]).is_err());
+    first.send("INCR a");
+    std::thread::sleep(Duration::from_secs(3));
+    second.send("INCR a");
+    std::thread::sleep(Duration::from_millis(500));
+    Client::connect_to_owner(&cluster, "a").assert_replies("SCRIPT KILL", "+OK");
+    first.assert_received("-UNKNOWNOUTCOME The write was not executed...");
+    // A starved test can make the retry overdue too.
+    let count = second.receive().as_integer().unwrap_or(0);
+    second.assert_replies("INCRBY a 0", &count.to_string());
+}
+
+#[test]
+fn write_of_redisson_is_in_doubt_once_its_commit_takes_too_long() {
+    let cluster = start_single_node();
+    let connect = || {
+        let mut client = Client::connect_to_owner(&cluster, "a");
+        client.assert_replies("PING", "+PONG");
+        client
+    };
+    let transaction = "MULTI\nINCR a\nEXEC";
+    // The lease can end before the write has executed.
+    wait_until("a commit times out", DEFAULT_TIMEOUT, || {
+        connect().wait_for_reply("SET a 0", "+OK");
+        let mut first = connect();
+        for &index in &cluster.find_nodes(Role::Storage)[..2] {
+            pause_all_threads(&cluster, index);
+        }
+        first.send(transaction);
+        let replies = [(); 3].map(|()| first.receive());
+        resume_storage(&cluster);
+        let is_uncertain =
+            |error: &str| error.starts_with("UNKNOWNOUTCOME") && !error.contains("not executed");
+        replies[2].as_error().is_some_and(is_uncertain)
+    });
+    cluster.connect().call_until_success(["SET", "{a}b", "1"]);
+    let mut second = connect();
+    second.assert_replies("MULTI\nINCR a", "+OK | +QUEUED");
+    assert_refusal(&mut second, "EXEC");
+}
+
+#[test]
+fn write_is_in_doubt_if_its_reply_has_not_reached_the_machine_of_the_client() {
+    let cluster = start_single_node();
+    let mut observer = connect_redis_py(&cluster, "a");
+    // The reply fits in the node's socket, but not in the client's receive window.
+    let write = format!("SET a {} GET", "x".repeat(30_000));
+    observer.call(&write.replace('x', "y"));
+    let address: std::net::SocketAddr =
+        cluster.node(cluster.find_owner("a")).address.parse().unwrap();
+    // The second attempt is refused, and that reply is lost too.
+    for prefix in ["", "GET a\r\n"] {
+        let socket =
+            socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+        socket.set_recv_buffer_size(1024).unwrap();
+        socket.connect(&address.into()).unwrap();
+        let input = format!("CLIENT SETINFO LIB-NAME redis-py\r\n{prefix}{write}\r\n");
+        std::io::Write::write_all(&mut &socket, input.as_bytes()).unwrap();
+        observer.wait_for_reply("INFO clients", "connected_clients:2");
+        observer.wait_for_reply("GETRANGE a 0 0", "x");
+        std::thread::sleep(Duration::from_secs(3));
+        drop(socket);
+        observer.wait_for_reply("INFO clients", "connected_clients:1");
+    }
+    assert_refusal(&mut observer, &write);
+}
+
+/// Netty discards the replies that it has not read once a write fails.
+#[test]
+fn killed_connection_is_not_reset_by_further_input() {
+    let cluster = start_single_node();
+    let mut observer = connect_redis_py(&cluster, "a");
+    // The node discards input for only 0.5 s, which a starved test can miss.
+    wait_until("input follows a kill in time", DEFAULT_TIMEOUT, || {
+        let mut client = connect_redis_py(&cluster, "a");
+        let (id, start_time) = (client.call("CLIENT ID").as_integer().unwrap(), Instant::now());
+        observer.assert_replies(&format!("CLIENT KILL ID {id}"), "1");
+        client.assert_closed();
+        let result = (0..5).try_for_each(|_| {
+            std::thread::sleep(Duration::from_millis(10));
+            client.0.send(["PING"])
+        });
+        let is_in_time = start_time.elapsed() < Duration::from_millis(500);
+        assert!(result.is_ok() || !is_in_time, "{result:?}");
+        is_in_time
+    });
 }

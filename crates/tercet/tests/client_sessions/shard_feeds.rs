@@ -120,3 +120,13 @@ fn subscription_of_valkey_py_survives_a_handoff() {
     drain_owner(&cluster, "c");
     assert_delivery(&cluster, &mut subscriber);
 }
+
+#[test]
+fn redisson_is_kept_from_using_shard_channels_for_its_caches() {
+    let cluster = crate::support::start_single_node();
+    Client::connect_to_first(&cluster).assert_replies(
+        "PING\nPUBSUB SHARDNUMSUB\nPUBSUB SHARDNUMSUB 0\nPUBSUB SHARDNUMSUB news",
+        "+PONG | -ERR this is Redisson's probe... | -ERR this is Redisson's probe... | ['news', 0]",
+    );
+    Client::connect_to_first(&cluster).assert_replies("PUBSUB SHARDNUMSUB 0", "['0', 0]");
+}
