@@ -146,6 +146,7 @@ impl MemoryBudget {
             if is_purged {
                 purge_unused_pages();
             }
+            self.working.set_free_bytes(self.measure_free_bytes());
             let is_urgent = is_purged
                 && resident_bytes > calculate_share(self.total_bytes, URGENT_PURGE_PERCENT);
             std::thread::sleep(if is_urgent { URGENT_PURGE_INTERVAL } else { PURGE_INTERVAL });

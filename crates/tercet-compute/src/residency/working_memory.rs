@@ -28,14 +28,24 @@ pub(super) struct WorkingMemory {
     overcommit_bytes: AtomicU64,
     /// What the waiting reservations lack.
     requested_bytes: AtomicU64,
+    /// The last sample of [`MemoryBudget::measure_free_bytes`].
+    free_bytes: AtomicU64,
     /// New reservations wait in turn, so that eviction makes room for only one of them.
     queue: tokio::sync::Mutex<()>,
 }
 
 impl WorkingMemory {
     pub fn new(capacity_bytes: u64) -> Self {
-        let (reserved_bytes, overcommit_bytes, requested_bytes, queue) = Default::default();
-        Self { capacity_bytes, reserved_bytes, overcommit_bytes, requested_bytes, queue }
+        let (reserved_bytes, overcommit_bytes, requested_bytes, free_bytes, queue) =
+            Default::default();
+        Self {
+            capacity_bytes,
+            reserved_bytes,
+            overcommit_bytes,
+            requested_bytes,
+            free_bytes,
+            queue,
+        }
     }
 
     pub fn get_reserved_bytes(&self) -> u64 {
@@ -51,13 +61,21 @@ impl WorkingMemory {
         self.get_remaining_capacity().saturating_sub(byte_count) / TABLE_OVERHEAD_PERCENT * 100
     }
 
+    pub fn set_free_bytes(&self, byte_count: u64) {
+        self.free_bytes.store(byte_count, Relaxed);
+    }
+
+    /// Whether the [`OvercommitReservation`]s depend on the tables' share. The other parts of the memory
+    /// are seldom at their peaks, so the process can usually grow by all that is reserved.
+    fn needs_table_memory(&self) -> bool {
+        let overcommit_bytes = self.overcommit_bytes.load(Relaxed);
+        overcommit_bytes > 0
+            && overcommit_bytes + self.get_reserved_bytes() > self.free_bytes.load(Relaxed)
+    }
+
     /// The size beyond which writes would take the memory of an [`OvercommitReservation`].
     pub fn get_write_limit(&self) -> u64 {
-        if self.overcommit_bytes.load(Relaxed) == 0 {
-            u64::MAX
-        } else {
-            self.get_max_table_bytes(0)
-        }
+        if self.needs_table_memory() { self.get_max_table_bytes(0) } else { u64::MAX }
     }
 
     /// How far below `limit_bytes` the tables must stay, for the reserved and the requested memory.
@@ -181,12 +199,14 @@ pub(crate) struct OvercommitReservation {
 }
 
 impl OvercommitReservation {
-    /// It waits only if the tables are far above their limit, or commands have reserved much.
+    /// It waits for eviction only if the process lacks the memory.
     pub async fn acquire(memory: &'static MemoryBudget, byte_count: u64) -> Self {
         let working = &memory.working;
         working.overcommit_bytes.fetch_add(byte_count, Relaxed);
         let reservation = Self { working, byte_count };
-        while memory.used_bytes() > working.get_max_table_bytes(working.get_reserved_bytes()) {
+        while working.needs_table_memory()
+            && memory.used_bytes() > working.get_max_table_bytes(working.get_reserved_bytes())
+        {
             sleep(RETRY_INTERVAL).await;
         }
         reservation
@@ -218,6 +238,17 @@ mod tests {
         assert!(!memory.is_exhausted() && !Reservation::new(memory).try_add(1000));
         drop((first, second));
         assert!(Reservation::new(memory).try_add(1000));
+    }
+
+    #[tokio::test]
+    async fn overcommit_delays_neither_its_holders_nor_writes_while_the_process_has_free_memory() {
+        let memory = &*Box::leak(Box::new(MemoryBudget::new(10_000, u64::MAX, 15_000)));
+        memory.followed_bytes.store(11_900, Relaxed);
+        memory.working.set_free_bytes(3600);
+        let holders = [(); 2].map(|()| OvercommitReservation::acquire(memory, 1800).now_or_never());
+        assert!(holders.iter().all(Option::is_some) && !memory.is_exhausted());
+        memory.working.set_free_bytes(3599);
+        assert!(memory.is_exhausted());
     }
 
     #[tokio::test]
