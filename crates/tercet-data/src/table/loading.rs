@@ -226,6 +226,13 @@ impl LoadedSegment {
         entries.filter_map(move |(_, entry)| Some((entry.key(), get_live_type(entry, now_ms)?)))
     }
 
+    /// The value of `key`, if it is a string of this segment, whatever its deadline.
+    pub fn find_string(&self, key: &[u8]) -> Option<Vec<u8>> {
+        let (_, entry) = self.entries.iter().find(|(_, entry)| entry.key() == key)?;
+        let ValueView::String(value) = entry.view(&[]) else { return None };
+        Some(value.to_vec())
+    }
+
     /// The keys with their values, without [`Self::iter_large_keys`].
     pub fn into_keys(self) -> impl Iterator<Item = (Vec<u8>, LoadedKey)> {
         self.entries.into_iter().map(|(_, entry)| (entry.key().to_vec(), LoadedKey(Some(entry))))

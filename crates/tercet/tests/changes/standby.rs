@@ -614,3 +614,35 @@ fn scan_of_another_nodes_incomplete_slot_is_refused() {
     let replies = scan_at_each_node();
     assert!(replies.iter().all(|reply| reply.contains("LOADING")), "{replies:?}");
 }
+
+/// Slot 15495 has several segments, of which only one has the marker.
+#[test]
+fn scan_of_another_nodes_small_slots_fetches_no_markers() {
+    const KEY_COUNT: usize = 10_000;
+    let source = Cluster::builder().compute_nodes(1).start();
+    let standby = Cluster::builder().compute_nodes(2).start();
+    let script = format!("for n = 1, {KEY_COUNT} do redis.call('SET', '{{a}}' .. n, 1) end");
+    assert_eq!(source.connect().call(["EVAL", &script, "1", "a"]), Value::Null);
+    start_export(&source, &standby, &[]).stop();
+    let count_fetches = || -> u64 {
+        let nodes = standby.find_nodes(Role::Storage).into_iter();
+        nodes.map(|node| standby.node(node).read_metric("tercet_storage_fetches_total")).sum()
+    };
+    let old_count = count_fetches();
+    for address in standby.get_addresses(Role::Compute) {
+        let mut connection = tercet_testkit::Connection::open(&address).unwrap();
+        let (mut cursor, mut key_count) = ("0".to_owned(), 0);
+        loop {
+            let reply = connection.call(["CLUSTERSCAN", &cursor, "COUNT", "1000"]);
+            let Some([next_cursor, keys]) = reply.as_array() else { panic!("{reply:?}") };
+            cursor = next_cursor.as_str().unwrap().to_owned();
+            key_count += keys.as_array().unwrap().len();
+            if cursor == "0" {
+                break;
+            }
+        }
+        assert_eq!(key_count, KEY_COUNT + 16_384);
+    }
+    let fetch_count = count_fetches() - old_count;
+    assert!(fetch_count < 1000, "{fetch_count} fetches");
+}

@@ -7,12 +7,12 @@ use std::io;
 use std::ops::ControlFlow;
 
 use tercet_commands::{CommandError, CommandResult, Refusal, ScanOptions};
-use tercet_data::{CURSOR_BITS, ValueType};
+use tercet_data::{CURSOR_BITS, LoadedSegment, ValueType};
 use tercet_log::message::ReadTarget;
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
 use tercet_resp::{find_slot_tag, hash_slot};
 
-use super::incomplete_slots::{MAX_MARKER_READ_COUNT, check_stored_markers};
+use super::incomplete_slots::{check_stored_marker, is_segment_usable};
 use super::key_matcher::KeyMatcher;
 use super::traversal::{SCAN_BATCH_SIZE, Traversal, Visit, make_read_error};
 use super::{KeyArray, find_pattern_slots, parse_slot};
@@ -173,25 +173,38 @@ impl<'a> ScanCall<'a> {
         }
     }
 
-    /// [`Self::scan_targets`] for the slots of other nodes. A standby's copy can begin or end meanwhile.
+    /// [`Self::scan_targets`] for the slots of other nodes.
     async fn scan_storage(&mut self, node: &Node, slots: &[Slot]) -> CommandResult<Option<usize>> {
         let convert_error = |error| make_read_error(slots[0], &error);
-        let find_targets = || node.ownership.residency.find_foreign_targets(slots);
-        let targets = find_targets().await.map_err(convert_error)?;
-        check_stored_markers(node, &targets).await?;
-        let result = self.scan_targets(node, targets).await.map_err(convert_error)?;
-        if node.metadata.standby.get_following_role_id().is_some() {
-            check_stored_markers(node, &find_targets().await.map_err(convert_error)?).await?;
+        let find_targets = |slots| node.ownership.residency.find_foreign_targets(slots);
+        let targets = find_targets(slots).await.map_err(convert_error)?;
+        let (first_target, cursor) = (targets[0], self.cursor);
+        if cursor.key_hash == 0 || node.metadata.standby.get_following_role_id().is_none() {
+            let is_usable = |slot, segment: &_| is_segment_usable(node, slot, segment);
+            let result =
+                self.scan_targets(node, targets, is_usable).await.map_err(convert_error)?;
+            if result.is_some() || self.cursor != cursor {
+                return Ok(result);
+            }
         }
+        // The marker needs reads of its own, and a standby's copy can begin or end between them.
+        check_stored_marker(node, first_target).await?;
+        let result = self
+            .scan_targets(node, vec![first_target], |_, _| true)
+            .await
+            .map_err(convert_error)?;
+        check_stored_marker(node, find_targets(&slots[..1]).await.map_err(convert_error)?[0])
+            .await?;
         Ok(result)
     }
 
-    /// Lists the first keys of `targets`, which share their replicas and start at the cursor. If it
-    /// stops for lack of memory, returns the size to reserve.
+    /// Lists the first keys of `targets`, which share their replicas and start at the cursor, while their
+    /// segments are usable. If it stops for lack of memory, returns the size to reserve.
     async fn scan_targets(
         &mut self,
         node: &Node,
         targets: Vec<ReadTarget>,
+        is_usable: impl Fn(Slot, &LoadedSegment) -> bool,
     ) -> io::Result<Option<usize>> {
         let residency = &node.ownership.residency;
         let segments =
@@ -205,6 +218,9 @@ impl<'a> ScanCall<'a> {
         };
         let now_ms = now_ms.min(max_clock_ms);
         for (target, segment) in targets.into_iter().zip(segments) {
+            if !is_usable(target.slot, &segment) {
+                break;
+            }
             let old_remaining_count = self.remaining_count;
             let mut large_keys = Vec::new();
             for key in segment.iter_large_keys() {
@@ -387,11 +403,7 @@ impl ServerContext<'_> {
                 }
                 let topology = node.controller.get_topology();
                 let get_replicas = |slot| Some(topology.slots.get(slot)?.replicas);
-                let slot_count = match node.metadata.standby.get_following_role_id() {
-                    _ if call.cursor.key_hash != 0 => 1,
-                    Some(_) => MAX_MARKER_READ_COUNT,
-                    None => MAX_SLOTS_PER_READ,
-                };
+                let slot_count = if call.cursor.key_hash == 0 { MAX_SLOTS_PER_READ } else { 1 };
                 let next_slots =
                     iter_slots_from(slot + 1).take(slot_count - 1).take_while(|&next| {
                         !node.slots.is_served(next) && get_replicas(next) == get_replicas(slot)
