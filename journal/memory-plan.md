@@ -80,7 +80,17 @@ Another fifth was the tables' own margin, from which large results already reser
 
 In a cgroup of 4,096 MiB, a node with full tables peaked at 3,090 MiB under requests of 127 MB, scripts of 44 MB, copies of 100 MB and the loss of its peer. No node of 16 GiB was run.
 
+## All roles in cgroups
+
+Each process had a cgroup (v1) of its own and default memory flags, on two to four cores of a busy machine. The tables were full. About 200 connections for each compute node sent large values, transactions, scripts,
+KEYS, commands with large results and reads of evicted keys. As many more did not read their replies, or did not finish their requests. Each minute one node was killed and restarted.
+
+| Run | Compute, peak of limit | Storage | Controllers | Killed by the kernel |
+|---|---|---|---|---|
+| Three compute nodes, 10 minutes | 778 of 1,024 MiB | 1,271 of 2,048 | 37 of 512 | None |
+| One compute node, strings of 420 MB | 10,931 of 16,384 | 2,048 of 2,048 | | [All storage nodes](fixes/storage-copies-large-strings.md), during the set-up |
+| After that fix: strings of 100 MiB, requests of 507 MB, 7 minutes | 12,368 of 16,384 | 3,236 of 3,548 | 32 of 512 | None |
+
 ## Open
 
-Socket buffers count only in cgroup v2, whose memory controller the test machine lacks. `TCP_NOTSENT_LOWAT` would bound the unsent bytes of each
-connection; it was not tried. Commands on JSON documents reserve nothing beforehand.
+Socket buffers count only in cgroup v2, whose memory controller the test machine lacks. In these runs a node's client sockets held at most 37 MiB, sampled every 30 s.

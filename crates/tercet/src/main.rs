@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+mod allocator;
 mod configuration;
 mod dev;
 mod logging;
@@ -18,9 +19,6 @@ use rustix::process::{
 use tercet_controller::admin;
 use tercet_net::exit::start_exit_timer;
 use tercet_wire::ClusterVersion;
-
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// A durable, Redis Cluster-compatible store
 #[derive(Debug, clap::Parser)]
@@ -123,7 +121,10 @@ fn run_command() -> anyhow::Result<()> {
     match cli.command {
         Command::Dev(config) => dev::run(config, cli.config, &cli.logging),
         Command::Compute(config) => tercet_compute::run(config),
-        Command::Storage(config) => tercet_storage::run(config),
+        Command::Storage(config) => {
+            allocator::release_large_blocks_at_once();
+            tercet_storage::run(config)
+        }
         Command::Controller(config) => tercet_controller::run(config),
         Command::Status(arguments) => admin::run_status(arguments),
         Command::CheckRestart(arguments) => admin::run_check_restart(arguments),

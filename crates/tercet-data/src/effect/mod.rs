@@ -24,7 +24,7 @@ pub use change::Change;
 pub use digest::{DigestBuilder, compute_name_digest};
 pub use element_counts::ElementCounts;
 pub use key_state::{KeyState, find_string};
-pub use reducer::Reducer;
+pub use reducer::{MAX_REUSED_BUFFER_BYTES, Reducer};
 pub(crate) use snapshot::PushBatch;
 
 use crate::{End, hash_member, varint};

@@ -17,6 +17,8 @@ const DELTA_BATCH_BYTES: usize = 8 << 20;
 const MAX_RETAINED_DELTA_BYTES: usize = 32 << 20;
 /// A key with more member updates than this is not folded into a packed value.
 const MAX_FOLDED_MEMBER_BYTES: usize = 4 * MAX_PACKED_BYTES;
+/// A buffer that one value has grown beyond this is freed as soon as possible, instead of being reused.
+pub const MAX_REUSED_BUFFER_BYTES: usize = 4 << 20;
 
 /// Reduces a sorted stream of one slot's effects to an equivalent sorted stream without
 /// superseded effects.
@@ -110,6 +112,8 @@ impl Reducer {
         }
         self.emit_pending(emit)?;
         self.replacement.clear();
+        self.replacement.shrink_to(MAX_REUSED_BUFFER_BYTES);
+        self.scratch.shrink_to(MAX_REUSED_BUFFER_BYTES);
         self.replacement_sequence = None;
         self.value = None;
         self.retained_delta_bytes = 0;
@@ -141,6 +145,14 @@ impl Reducer {
     fn fold_deltas(&mut self) -> Result<(), EffectError> {
         if self.value.is_none() {
             self.value = self.decode_replacement()?;
+            // No delta removes a string, so its replacement is not decoded again.
+            if self.replacement.len() > MAX_REUSED_BUFFER_BYTES
+                && self.replacement[0] == Opcode::PutString as u8
+            {
+                self.replacement = Vec::new();
+                EffectEncoder::new(&mut self.replacement, self.key_hash, &self.key)
+                    .put_string(b"", None);
+            }
         }
         if self.has_json_deltas() {
             copy_live_deltas(&self.deltas, &mut self.scratch)?;

@@ -80,6 +80,10 @@ pub struct Compressor {
 }
 
 impl Compressor {
+    pub fn release_buffer(&mut self) {
+        self.buffer = Vec::new();
+    }
+
     /// Returns `contents` itself unless compression saves at least an eighth.
     pub fn compress<'a>(&'a mut self, contents: &'a [u8]) -> &'a [u8] {
         if self.remaining_skip_count > 0 && !has_padding(contents) {
@@ -87,7 +91,10 @@ impl Compressor {
             return contents;
         }
         let capacity = lz4_flex::block::get_maximum_output_size(contents.len());
-        self.buffer.resize(capacity.max(self.buffer.len()), 0);
+        if self.buffer.len() < capacity {
+            // Unlike `resize`, this touches no page that the output does not reach.
+            self.buffer = vec![0; capacity];
+        }
         let length = lz4_flex::block::compress_into(contents, &mut self.buffer)
             .expect("the buffer has the maximum output size");
         if length < contents.len() - contents.len() / 8 {

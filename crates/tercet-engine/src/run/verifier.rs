@@ -8,7 +8,7 @@
 //! until it has been compared. A key that both have lost would escape that. The caller therefore also
 //! lists the keys of its inputs, without reducing them.
 
-use tercet_data::effect::{Effect, decode_effects};
+use tercet_data::effect::{Effect, MAX_REUSED_BUFFER_BYTES, decode_effects};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::block::{get_contents, is_block_valid};
@@ -92,6 +92,9 @@ impl RunVerifier {
             Some(())
         };
         self.has_difference |= !is_block_valid(block, run_id, offset) || decode_block().is_none();
+        if self.scratch.len() > MAX_REUSED_BUFFER_BYTES {
+            self.scratch = Vec::new();
+        }
     }
 
     pub fn has_expected_effects(&self) -> bool {

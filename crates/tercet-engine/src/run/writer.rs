@@ -1,7 +1,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tercet_data::effect::Effect;
+use tercet_data::effect::{Effect, MAX_REUSED_BUFFER_BYTES};
 
 use super::block::{Compressor, HEADER_LENGTH, encode_block};
 use super::file::{Directory, FOOTER_LENGTH, encode_footer};
@@ -170,9 +170,13 @@ impl<F: FileSystem> RunWriter<F> {
         };
         let output = self.pending.add_bytes(HEADER_LENGTH + stored.len());
         encode_block(stored, self.block.len(), self.id, offset, output);
-        self.verifier.add_block(output, self.id, offset, next_key_hash);
-        self.section.add_block(&self.block, self.end_offset(), next_key_hash);
+        self.section.add_block(&self.block, offset + output.len() as u64, next_key_hash);
+        if self.block.len() > MAX_REUSED_BUFFER_BYTES {
+            (self.block, self.compressed_block) = Default::default();
+            self.compressor.release_buffer();
+        }
         self.block.clear();
+        self.verifier.add_block(output, self.id, offset, next_key_hash);
     }
 
     /// Returns the size of the section's blocks.
@@ -203,6 +207,10 @@ impl<F: FileSystem> RunWriter<F> {
         }
         self.pending.buffer.copy_within(length..self.pending.length, 0);
         self.pending.length -= length;
+        if length > MAX_REUSED_BUFFER_BYTES {
+            let PendingBytes { buffer, length } = std::mem::take(&mut self.pending);
+            self.pending.add_bytes(length).copy_from_slice(&buffer[..length]);
+        }
         self.written_length = offset;
         self.write_length = self.shared.get_transfer_bytes();
         self.shared.counters.run_written_bytes.add(length as u64);

@@ -82,3 +82,33 @@ fn large_padded_string_is_reported_without_being_built() {
         }
     }
 }
+
+/// The compressor's buffer counts as a copy, although it touches few of its pages.
+#[test]
+fn flush_and_scan_hold_few_copies_of_a_large_string() {
+    const VALUE_BYTES: u64 = 20 << 20;
+    let count_copies = |action: &mut dyn FnMut()| {
+        (allocation_counter::measure(action).bytes_max as f64 / VALUE_BYTES as f64).round()
+    };
+    let mut node = create_node(3, &[VALUE_BYTES], 0);
+    let flush_count = count_copies(&mut || node.flush());
+    let set_byte =
+        encode_effects("1", |encoder| encoder.append(Opcode::SetRange, None, &[9], b"v"));
+    node.commit(1, [set_byte]).unwrap();
+    let mut scanner = node.engine.create_scanner(Default::default());
+    let mut prefixes = Vec::new();
+    let mut check_item = |item| {
+        let ReadItem::Effects { effects, .. } = item else { return ControlFlow::Continue(()) };
+        for effect in tercet_data::effect::decode_effects(&effects).map(Result::unwrap) {
+            assert!(effect.body.len() as u64 == VALUE_BYTES + 2 && effect.body.ends_with(b"\0v"));
+            prefixes.push(effect.body[1..11].to_vec());
+        }
+        ControlFlow::Continue(())
+    };
+    let scan_count = count_copies(&mut || {
+        scanner.scan(create_request(1, Selection::ALL), &mut check_item).unwrap()
+    });
+    prefixes.sort();
+    assert_eq!(prefixes, [b"old\0\0\0\0\0\0\0", b"old\0\0\0\0\0\0\0", b"old\0\0\0\0\0\0v"]);
+    assert!(flush_count <= 3.0 && scan_count <= 3.0, "{flush_count} and {scan_count} copies");
+}
