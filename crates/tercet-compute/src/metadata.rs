@@ -91,14 +91,16 @@ pub(crate) struct Metadata {
     change_times: [ChangeTimes; 3],
 }
 
-/// Reads the password file only while `topology` has no changed default user.
+/// The password file may be absent once `topology` has a changed default user.
 pub(crate) fn load_initial_users(
     password_path: Option<&Path>,
     topology: &Topology,
 ) -> anyhow::Result<Users> {
-    let users = Users::with_disabled_default_user();
-    if !Metadata::load(users.clone(), topology)?.users.has_initial_default_user() {
-        return Ok(users);
+    if password_path.is_some_and(|path| !path.exists()) {
+        let users = Users::with_disabled_default_user();
+        if !Metadata::load(users.clone(), topology)?.users.has_initial_default_user() {
+            return Ok(users);
+        }
     }
     Ok(Users::new(password_path.map(tercet_net::read_password_file).transpose()?.as_deref()))
 }

@@ -126,7 +126,7 @@ impl Batch {
             .then(|| RequestHasher::hash_command(slot, spec, arguments));
         if request.is_some_and(|request| {
             node.ownership.doubts.refuses_write(request, false, self.arrival.monotonic)
-                || state.is_write_overdue()
+                || state.is_write_overdue(self.arrival.monotonic)
         }) || (is_inline_write
             && !state.try_order_write(slot, spec, arguments, self.now.monotonic))
         {
@@ -147,7 +147,9 @@ impl Batch {
             _ = execution.finish();
             return fetch.map(Dispatch::FetchPending);
         }
-        request.inspect(|&request| state.report_write(request, self.now.monotonic));
+        request.inspect(|&request| {
+            state.report_write(request, self.arrival.monotonic, self.now.monotonic)
+        });
         state.track_keys(&mut execution, spec, arguments);
         let duration = self.end_command();
         let encoded = &reply.buffer[offset..];

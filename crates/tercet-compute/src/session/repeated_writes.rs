@@ -117,27 +117,27 @@ impl SessionState {
 
     /// Call under the slot's lock, before the write's record is appended.
     #[inline]
-    pub(super) fn report_write(&self, request: RequestDigest, now: Time) {
+    pub(super) fn report_write(&self, request: RequestDigest, arrival: Time, now: Time) {
         self.node.ownership.replicator.report_request(request);
         let mut writes = self.client.undelivered_writes.lock();
         writes.record_write(request, now);
         self.client.has_undelivered_writes.store(true, Relaxed);
-        writes.set_reply_deadline(self.find_reply_deadline());
+        writes.set_reply_deadline(self.find_reply_deadline(arrival));
     }
 
     /// When the library is about to repeat the current write on another connection, without closing this one.
     #[inline]
-    fn find_reply_deadline(&self) -> Option<Time> {
+    fn find_reply_deadline(&self, arrival: Time) -> Option<Time> {
         let can_block = |spec: &CommandSpec| spec.flags.contains(CommandFlags::BLOCKING);
         let has_deadline = self.client.get_profile().repeats_without_closing
             && !self.client.find_last_command().is_some_and(can_block);
-        has_deadline.then(|| Time(self.client.activity.last_input_ns.get()) + MAX_REPLY_DELAY)
+        has_deadline.then(|| arrival + MAX_REPLY_DELAY)
     }
 
     /// Such a write must not start, because its retry may have executed.
     #[inline]
-    pub(super) fn is_write_overdue(&self) -> bool {
-        self.find_reply_deadline().is_some_and(|deadline| deadline <= read_time())
+    pub(super) fn is_write_overdue(&self, arrival: Time) -> bool {
+        self.find_reply_deadline(arrival).is_some_and(|deadline| deadline <= read_time())
     }
 
     /// Call for the `commands` of an operation that may write to `slot`, with the result of its `admission`.
@@ -151,7 +151,8 @@ impl SessionState {
         if !self.may_repeat_writes() || !is_final || are_repeatable_scripts(commands) {
             return admission;
         }
-        if admission.is_ok() && self.is_write_overdue() {
+        let arrival = self.arrival.monotonic;
+        if admission.is_ok() && self.is_write_overdue(arrival) {
             let message = format!(
                 "The write was not executed, because it has waited for over {MAX_REPLY_DELAY:?}, and the client library may have repeated it"
             );
@@ -163,12 +164,12 @@ impl SessionState {
         }
         let (request, ownership) = (hasher.finish(slot), &self.node.ownership);
         let is_transaction = self.client.find_last_command().is_some_and(is_exec);
-        if !ownership.doubts.refuses_write(request, is_transaction, self.arrival.monotonic) {
-            return admission.inspect(|_| self.report_write(request, read_time()));
+        if !ownership.doubts.refuses_write(request, is_transaction, arrival) {
+            return admission.inspect(|_| self.report_write(request, arrival, read_time()));
         }
         ownership.doubts.record_refusal(request);
         // The refusal can be lost like any reply, and the library then repeats the write again.
-        self.report_write(request, read_time());
+        self.report_write(request, arrival, read_time());
         admission.and(Err(self.pipeline.refuse_repeated_write(slot)))
     }
 }

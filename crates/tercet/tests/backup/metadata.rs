@@ -198,3 +198,20 @@ fn library_is_kept_if_its_absence_from_the_backup_is_unconfirmed() {
     sleep(Duration::from_millis(500));
     wait_for_library(&mut client, 1);
 }
+
+#[test]
+fn restore_of_the_initial_default_user_reaches_a_node_that_started_without_it() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    let directory = tempfile::tempdir().unwrap();
+    let location = directory.path().to_str().unwrap();
+    cluster.run_command(&["backup", location]);
+    assert!(
+        cluster.connect().call_until_success(["ACL", "SETUSER", "default", "-flushall"]).is_ok()
+    );
+    cluster.restart(cluster.find_nodes(tercet_testkit::Role::Compute)[0]);
+    cluster.connect().call_until_success(["GET", "key"]);
+
+    cluster.run_command(&["restore", location, "--overwrite", "--users-and-settings"]);
+
+    assert!(cluster.connect().call_until_success(["FLUSHALL"]).is_ok());
+}

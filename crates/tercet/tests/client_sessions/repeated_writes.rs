@@ -240,6 +240,8 @@ fn write_that_redisson_repeats_after_its_timeout_executes_once() {
     first.send("INCR a");
     std::thread::sleep(Duration::from_secs(3));
     second.send("INCR a");
+    // Its pool gives the first connection to another caller.
+    first.send("EXISTS {a}b");
     std::thread::sleep(Duration::from_millis(500));
     Client::connect_to_owner(&cluster, "a").assert_replies("SCRIPT KILL", "+OK");
     first.assert_received("-UNKNOWNOUTCOME The write was not executed...");
