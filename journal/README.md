@@ -126,6 +126,7 @@ An entry describes the code at the time of the decision, so it can be outdated. 
 - [The owner refuses retried writes after a recovery](retry-window.md)
 - [Retries that the first retry window missed](retries-beyond-the-window.md)
 - [Writes that do not await a reply](unawaited-writes.md)
+- [Failing a write that a later one has overtaken](overtaken-writes.md)
 - [Requests that arrive after their sender has given up](late-requests.md)
 - [Reordering by clients that the server cannot prevent](client-retries-beyond-the-server.md)
 - [Client recovery from a silent node](clients-failover.md)

@@ -80,4 +80,22 @@ The same method, for bbda1998 and 27174ea9, which fixes that regression. It stil
 | Silent zone: the same | 0.30, 0.30, 0.35; 384, 1,843, 3,315 | 0.30, 0.35, 0.35; 2,000, 3,926, 4,115 |
 
 Recovery is back within one 50 ms window of the previous release, but a silent zone fails about twice as many requests.
-The healthy p99 figures and the CPU time are higher in every run, and these runs do not show why.
+The healthy p99 figures and the CPU time are higher in every run.
+
+## What remained
+
+Three alternating runs of 60 s after 5 s of warm-up, for bbda1998 and 4bbb2173, with each thread's CPU time from `/proc`. One run of bbda1998 had 22% steal, and is left out.
+
+| | bbda1998 | 4bbb2173 |
+|---|---|---|
+| Read p99 | 0.74, 0.68 | 0.85, 0.80, 0.83 |
+| Write p99 | 2.88, 2.86 | 3.39, 3.23, 3.42 |
+| Write p99 of each fifth second in the first 30 s | 2.7 to 3.3, like the others | 3.6 to 5.2 |
+| Write p99 of the median second in the last 15 s | 2.8 | 2.8 |
+| Event loops, µs per operation | 37.2, 35.9 | 44.8, 44.3, 44.6 |
+| Storage nodes' read threads | 0.7, 0.8 | 3.4, 3.2, 3.5 |
+
+The period is that of the lists of hot keys. With `--hot-set-percent 14` it disappeared, while the read threads still took 1.9 to 2.4 µs. So the tail comes from successors that load the newly listed keys at once, until the lists are stable, and most of that CPU time from the comparisons.
+
+A silent zone's median slot was unserved for 0.25 to 0.29 s in 12 runs, with either size of the hot set, against 0.23 to 0.25 s in six runs of bbda1998. Those 30 ms double the requests that exceed the timeout of 250 ms. Their cause was not found.
+In one of the 12, other slots failed too, and 18,000 requests in all. Its logs were not kept.
