@@ -8,7 +8,7 @@
 |---|---|---|---|
 | A node's packets to its clients are lost for 4 s: 23 of 27 writers repeated | The reply stayed in the socket | If the socket has unacknowledged bytes 1 s after a pipeline's last reply, its writes are in doubt. A refusal counts as a write, since it can be lost too | `write_is_in_doubt_if_its_reply_has_not_reached_the_machine_of_the_client` |
 | Storage stops for 4 s: 7 to 9 of 9 Redisson writers repeated | Redisson repeats a write after 3 s, and leaves the first connection open | Its writes are in doubt after 2.5 s without output | `write_of_redisson_is_in_doubt_once_its_commit_takes_too_long` |
-| A script holds the slot for 4 s | The same | Its write does not start after 2.5 s | `write_that_redisson_repeats_after_its_timeout_executes_once` |
+| A script holds the slot for 4 s | The same | Its write does not start after 2.5 s, and the connection closes | `write_that_redisson_repeats_after_its_timeout_executes_once` |
 | `CLIENT KILL` of a busy Lettuce connection | Further input caused a reset, after which Netty discards the replies that it has not read | A killed connection discards input for 0.5 s, like any other | `killed_connection_is_not_reset_by_further_input` |
 
 **Failed attempts.**

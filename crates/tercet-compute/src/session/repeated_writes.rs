@@ -153,6 +153,8 @@ impl SessionState {
         }
         let arrival = self.arrival.monotonic;
         if admission.is_ok() && self.is_write_overdue(arrival) {
+            // The rest of the pipeline is overdue too, but later input can hide that.
+            self.client.request_close();
             let message = format!(
                 "The write was not executed, because it has waited for over {MAX_REPLY_DELAY:?}, and the client library may have repeated it"
             );

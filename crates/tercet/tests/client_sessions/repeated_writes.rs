@@ -237,7 +237,7 @@ fn write_that_redisson_repeats_after_its_timeout_executes_once() {
     let mut probe = Client::connect_to_owner(&cluster, "a");
     probe.0.set_timeout(Duration::from_millis(500));
     wait_until("the script runs", DEFAULT_TIMEOUT, || probe.0.try_call(["DEL", "{a}b"]).is_err());
-    first.send("INCR a");
+    first.send("INCR a\nINCR a");
     std::thread::sleep(Duration::from_secs(3));
     second.send("INCR a");
     // Its pool gives the first connection to another caller.
@@ -245,6 +245,7 @@ fn write_that_redisson_repeats_after_its_timeout_executes_once() {
     std::thread::sleep(Duration::from_millis(500));
     Client::connect_to_owner(&cluster, "a").assert_replies("SCRIPT KILL", "+OK");
     first.assert_received("-UNKNOWNOUTCOME The write was not executed...");
+    first.assert_closed();
     // A starved test can make the retry overdue too.
     let count = second.receive().as_integer().unwrap_or(0);
     second.assert_replies("INCRBY a 0", &count.to_string());
