@@ -103,6 +103,8 @@ pub struct Planner {
     reports: Reports,
     /// The processes that recently could not claim or commit on a replica set.
     failed_owners: RetryDelays<(Process, ReplicaSet)>,
+    /// Those that recently stalled although their replicas worked, so that any others are doubtful too.
+    stalled_processes: RetryDelays<Process>,
     load: LoadTracker,
     membership: MembershipPlanner,
     degradation: DegradationDetector,
@@ -124,6 +126,7 @@ struct Round<'a> {
     topology: &'a Topology,
     liveness: &'a Liveness<'a>,
     failed_owners: &'a mut RetryDelays<(Process, ReplicaSet)>,
+    stalled_processes: &'a mut RetryDelays<Process>,
     weights: &'a SlotWeights,
     slot_limits: &'a SlotLimits,
     tolerance: Tolerance,
@@ -161,6 +164,7 @@ impl Planner {
             tolerance: Tolerance::Automatic,
             reports: Reports::default(),
             failed_owners: RetryDelays::default(),
+            stalled_processes: RetryDelays::default(),
             load: LoadTracker::default(),
             membership: MembershipPlanner::default(),
             degradation: DegradationDetector::default(),
@@ -243,6 +247,7 @@ impl Planner {
             topology,
             liveness,
             failed_owners,
+            stalled_processes: &mut self.stalled_processes,
             weights,
             slot_limits,
             tolerance,

@@ -132,10 +132,12 @@ pub fn select_recipients(
         let is_retry = transfer.placements.iter().any(|placement| !placement.is_claimed());
         let get_rank = |node| {
             let (liveness, placements) = (round.liveness, || transfer.placements.iter());
+            let process = (node, round.topology.compute_nodes[&node].incarnation);
             [
                 placements().all(|placement| liveness.can_commit(node, placement)),
                 placements().any(|placement| liveness.can_commit(node, placement)),
                 !placements().any(|placement| round.has_failed_recently(node, placement)),
+                !round.stalled_processes.is_delayed(&process, round.now),
                 !is_retry
                     || placements().all(|placement| liveness.reaches_all_replicas(node, placement)),
                 !sources.contains(&node),

@@ -124,7 +124,11 @@ impl TakeoverPlanner {
         for &(range, ref placement) in round.topology.slots.ranges() {
             let source = (range, placement.assigned_owner.node);
             let key = ((source.1, placement.assigned_owner.incarnation), placement.replicas);
-            match self.evaluate_range(round, &assessment, range, placement) {
+            let status = self.evaluate_range(round, &assessment, range, placement);
+            if self.stalls.contains_key(&key) {
+                round.stalled_processes.record_failure(key.0, round.now, false);
+            }
+            match status {
                 OwnerStatus::Keep => {}
                 OwnerStatus::Claiming => claiming_slot_count += range.slot_count(),
                 OwnerStatus::Exited => failed.push(source),

@@ -190,3 +190,20 @@ fn status_counts_only_replicas_that_get_writes() {
     cluster.run_for(SECOND);
     assert_eq!(cluster.get_status().slot_counts.without_quorum, SLOT_COUNT);
 }
+
+#[test]
+fn stalled_node_gets_no_slots_of_another_although_they_have_other_replicas() {
+    let mut cluster = MockCluster::start(6, 18);
+    let first = cluster.get_owner(0);
+    let second = cluster.get_topology().compute_nodes[&first].successors[0];
+    for node in [second, first] {
+        let slots = cluster
+            .get_topology()
+            .slots
+            .project(|placement| (placement.assigned_owner.node == node).then_some(()));
+        cluster.get_node_mut(node).stalled_slots = slots.iter().map(|&(range, _)| range).collect();
+        cluster.run_for(SECOND);
+    }
+    cluster.run_until(|cluster| cluster.count_slots(first) == 0);
+    assert_eq!(cluster.count_slots(second), 0);
+}
