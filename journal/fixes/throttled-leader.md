@@ -9,5 +9,5 @@
 - **Test:** `replaces_leader_whose_links_are_throttled`.
 - **Failed attempt:** brief reports whenever a backlog forms left a gap of 22 s in two of nine runs. The guess that they count as zero load was wrong,
   since the leader keeps the last details.
-- **Limit:** a throttled owner keeps its slots until its commits stop altogether for 6 s. At 10 kB/s, writes took over 1 s for up to 11.6 s.
+- **Later:** a throttled owner [loses its slots too](throttled-owner.md).
 - **Cost:** with 15% packet loss on all links, leadership moved 9 times in 170 s, against 3 before (one run each). With up to 5% it never moved.

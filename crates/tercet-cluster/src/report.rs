@@ -124,7 +124,7 @@ pub struct ComputeReport {
     /// The wall clock is over a second away from that of a storage quorum, which expiry then uses.
     pub is_clock_skewed: bool,
     /// Served slots whose records have timed out, that have no quorum of attached replicas, or whose
-    /// links to all replicas lose read responses.
+    /// links to all replicas lose read responses. The last also applies to slots of other owners.
     pub stalled_slots: Vec<SlotRange>,
     /// See [`Self::remove_details`]. The leader substitutes the last details that it has, if any.
     pub is_brief: bool,

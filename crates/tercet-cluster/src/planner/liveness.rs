@@ -202,7 +202,11 @@ impl<'a> Liveness<'a> {
         for (node, report) in self.iter_compute_reports() {
             let ranges = report.stalled_slots.iter();
             for (_, placement) in ranges.flat_map(|&range| self.topology.slots.iter_range(range)) {
-                if placement.assigned_owner.node == node && placement.is_claimed() {
+                let is_relevant = match placement.assigned_owner.node == node {
+                    true => placement.is_claimed(),
+                    false => placement.preferred_node == node,
+                };
+                if is_relevant {
                     owners.insert((node, placement.replicas));
                 }
             }

@@ -140,18 +140,6 @@ fn slow_zone_serves_no_slots_while_the_other_nodes_are_saturated() {
     });
 }
 
-/// Lease renewals are small, and so pass its links in time.
-#[test]
-fn throttled_zone_serves_no_slots() {
-    let mut cluster = MockCluster::start(6, 6);
-    cluster.iter_zone_mut("a").for_each(|node| node.commit_latency = Some(2 * SECOND));
-    cluster.run_for(10 * SECOND);
-    tercet_testkit::expect_known_failure(match cluster.count_zone_slots("a") {
-        0 => Ok(()),
-        slot_count => Err(format!("the throttled zone has {slot_count} slots")),
-    });
-}
-
 #[test]
 fn evacuates_few_slow_nodes_one_at_a_time_and_many_not_at_all() {
     for (slow_count, expected) in [(3, 3), (12, 0)] {

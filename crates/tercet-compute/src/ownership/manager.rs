@@ -1,6 +1,6 @@
 //! Feeds the slot lifecycle, and carries out its decisions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -157,12 +157,12 @@ impl Manager {
         self.residency
             .publish_status(self.lifecycle.get_status(), self.lifecycle.get_loading_slots());
         let unreadable_ranges = self.residency.find_unreadable_ranges();
-        let is_stalled = |log: &&Arc<SlotLog>| match log.status() {
-            SlotStatus::Stalled | SlotStatus::NoQuorum => true,
-            SlotStatus::Fenced => false,
-            _ => unreadable_ranges.iter().any(|range| range.contains(log.slot())),
+        let is_stalled = |log: &&Arc<SlotLog>| {
+            matches!(log.status(), SlotStatus::Stalled | SlotStatus::NoQuorum)
         };
-        let stalled_slots = self.logs.values().filter(is_stalled).map(|log| (log.slot(), ()));
+        let stalled_slots = (self.logs.values().filter(is_stalled).map(|log| log.slot()))
+            .chain(unreadable_ranges.into_iter().flat_map(SlotRange::iter));
+        let stalled_slots = BTreeSet::from_iter(stalled_slots).into_iter().map(|slot| (slot, ()));
         let ranges = SlotRange::coalesce(stalled_slots).into_iter().map(|(range, ())| range);
         self.stalled_slots.send_replace(ranges.collect());
         let (claimed_slots, topology) = (self.logs.keys().copied(), self.controller.get_topology());

@@ -156,6 +156,9 @@ impl Reporter {
                 let latency = compute_mean(&sample);
                 self.residency.adapt_to_latency(latency, self.replicator.collect_response_delays());
                 latencies.append(&mut sample);
+                if self.replicator.take_slow_commit() {
+                    self.residency.request_link_check();
+                }
             }
             self.sample_storage_delays(storage_delays);
             if round_trips.add_sample(self.collect_zone_round_trips())

@@ -336,6 +336,10 @@ impl Appender {
         std::mem::take(&mut self.state.lock().commit_latencies)
     }
 
+    pub fn take_slow_commit(&self) -> bool {
+        self.state.lock().writer.take_slow_commit()
+    }
+
     pub async fn run_timer(self: Arc<Self>) {
         loop {
             let deadline = self.update_state(|state, _| {

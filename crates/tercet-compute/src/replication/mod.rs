@@ -331,6 +331,10 @@ impl Replicator {
         self.shared.appender.take_commit_latencies()
     }
 
+    pub fn take_slow_commit(&self) -> bool {
+        self.shared.appender.take_slow_commit()
+    }
+
     /// Counts the answers to renewals, which a node without slots also sends.
     pub fn count_lease_grants(&self) -> u64 {
         self.shared.leases.grant_count.load(Relaxed)

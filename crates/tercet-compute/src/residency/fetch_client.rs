@@ -112,7 +112,7 @@ impl FetchClient {
         let result = update(&mut fetcher);
         while let Some(output) = fetcher.poll_output() {
             if matches!(output, FetcherOutput::Complete(_, Err(FetchError::Unavailable))) {
-                self.reader.links.record_failed_read();
+                self.reader.links.request_check();
             }
             match output {
                 FetcherOutput::Complete(Recipient::Key(fetch), result) => {

@@ -1,7 +1,8 @@
 //! Finds the storage nodes from which this node cannot read, so that the controller can move its slots.
 //!
 //! A read also times out on a slow disk, where a takeover would only make more slots cold. So a timeout
-//! starts an echo of a large message, which needs no disk.
+//! starts an echo of a large message, which needs no disk. So does a slow commit, whose cause can be a
+//! throttled link that lease renewals pass in time.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -25,13 +26,13 @@ const ECHO_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct LinkMonitor {
-    has_failed_read: Notify,
+    check_requested: Notify,
     unreadable_nodes: Mutex<BTreeSet<NodeId>>,
 }
 
 impl LinkMonitor {
-    pub fn record_failed_read(&self) {
-        self.has_failed_read.notify_one();
+    pub fn request_check(&self) {
+        self.check_requested.notify_one();
     }
 
     /// The slots that lack the two replicas that a fetch needs, because they fail the echo or are down.
@@ -51,11 +52,11 @@ pub(super) async fn monitor_links(
     reader: Arc<StorageReader>,
     storage_nodes: watch::Receiver<BTreeSet<NodeId>>,
 ) {
-    let LinkMonitor { has_failed_read, unreadable_nodes } = &reader.links;
+    let LinkMonitor { check_requested, unreadable_nodes } = &reader.links;
     loop {
         let failed_nodes = unreadable_nodes.lock().clone();
         let delay = if failed_nodes.is_empty() { Duration::MAX } else { Duration::ZERO };
-        let checks_all_nodes = timeout(delay, has_failed_read.notified()).await.is_ok();
+        let checks_all_nodes = timeout(delay, check_requested.notified()).await.is_ok();
         let mut nodes = storage_nodes.borrow().clone();
         nodes.retain(|node| checks_all_nodes || failed_nodes.contains(node));
         let deadline = Instant::now() + ECHO_TIMEOUT;

@@ -277,6 +277,10 @@ impl ResidencyManager {
         self.metrics.followed_bytes.set(self.get_memory_status().followed_bytes as i64);
     }
 
+    pub(crate) fn request_link_check(&self) {
+        self.reader.links.request_check();
+    }
+
     pub(crate) fn find_unreadable_ranges(&self) -> Vec<SlotRange> {
         self.reader.links.find_unreadable_ranges(&self.reader.controller.get_topology())
     }

@@ -177,7 +177,7 @@ impl ReadStream {
                 self.reader.idle_connections.lock().remove(&self.storage_node);
                 // No command waits for the other classes.
                 if self.class <= ReadClass::Recovery {
-                    self.reader.links.record_failed_read();
+                    self.reader.links.request_check();
                 }
             }
             let response = result?;

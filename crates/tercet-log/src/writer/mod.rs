@@ -135,6 +135,7 @@ pub struct Writer {
     next_tick: Time,
     next_send_time: Option<Time>,
     commit_latency: Option<Duration>,
+    has_slow_commit: bool,
     protocol_error_count: u64,
     request_round: u64,
 }
@@ -484,7 +485,8 @@ impl Writer {
         if writer.is_isolated {
             if writer.tail.is_empty() {
                 (writer.is_isolated, set.progress_time) = (false, now);
-                self.isolated_slots.remove(&slot);
+                let isolated = self.isolated_slots.remove(&slot);
+                self.has_slow_commit |= isolated.is_some_and(|isolated| isolated.is_slow(now));
             }
             // A replica flushes a large record at once, and must copy it forward if it is uncommitted.
             writer

@@ -10,6 +10,7 @@ use crate::{Lsn, Slot, Time};
 
 /// A slot is isolated after this long without progress. Links report their position once a tick.
 const ISOLATION_DELAY: Duration = Duration::from_millis(200);
+const SLOW_COMMIT_LATENCY: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
 pub(super) struct IsolatedSlot {
@@ -23,6 +24,10 @@ pub(super) struct IsolatedSlot {
 impl IsolatedSlot {
     pub fn new(writer: &SlotWriter, time: Time) -> Self {
         Self { commit_lsn: writer.commit_lsn, enqueue_time: time, progress_time: time }
+    }
+
+    pub fn is_slow(&self, now: Time) -> bool {
+        now >= self.enqueue_time + SLOW_COMMIT_LATENCY
     }
 }
 
@@ -48,6 +53,12 @@ impl Writer {
         self.commit_latency.take()
     }
 
+    /// Whether a commit since the last call has taken [`SLOW_COMMIT_LATENCY`], in any slot. The transfer
+    /// of a large record does not count.
+    pub fn take_slow_commit(&mut self) -> bool {
+        std::mem::take(&mut self.has_slow_commit)
+    }
+
     pub(super) fn update_replica_sets(&mut self, now: Time) {
         while let Some(index) = self.replica_sets.changed_indexes.pop() {
             self.trim_append_times(index, now);
@@ -71,6 +82,7 @@ impl Writer {
             match self.slots.find(slot, epoch).filter(|writer| !writer.is_isolated) {
                 Some(writer) if lsn <= writer.commit_lsn => {
                     (set.latency, set.progress_time, self.commit_latency) = (age, now, Some(age));
+                    self.has_slow_commit |= age >= SLOW_COMMIT_LATENCY;
                 }
                 Some(_) if age < ISOLATION_DELAY => break,
                 Some(writer) => {
@@ -96,6 +108,7 @@ impl Writer {
             let writer = self.slots.get_mut(slot).expect("removal ends the isolation");
             let set = self.replica_sets.get_mut(writer.replica_set_index);
             if writer.commit_lsn > isolated.commit_lsn {
+                self.has_slow_commit |= isolated.is_slow(now);
                 *isolated = IsolatedSlot::new(writer, now);
                 set.progress_time = now;
                 if writer.phase != Phase::Stalled && !writer.has_large_record() {

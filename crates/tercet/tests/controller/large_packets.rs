@@ -220,6 +220,35 @@ fn replaces_owner_that_can_fetch_from_only_one_replica() {
     );
 }
 
+#[test]
+fn replaces_owner_whose_links_are_throttled() {
+    let fault = Arc::new(LinkFault { bytes_per_second: Some(10_000), ..LinkFault::default() });
+    let mut cluster = Cluster::builder().compute_nodes(2).start();
+    add_proxies(&mut cluster, Role::Storage, &fault);
+    wait_until_healthy(&cluster);
+    // The messages that attach the slots are large, and would stop all commits.
+    for node in cluster.find_nodes(Role::Storage) {
+        let is_ready = || cluster.node(node).fetch_path("/ready").contains("200 OK");
+        wait_until("the storage node is ready", DEFAULT_TIMEOUT, is_ready);
+    }
+    thread::sleep(Duration::from_secs(2));
+    let address = cluster.node(cluster.find_owner("key")).address.clone();
+    _ = fault.selector.set(Box::new(move |caller, _| caller.address == address));
+    // Appends may be compressed.
+    let value = Vec::from_iter((0..7_000).map(|_| rand::random::<u8>()));
+    let mut client = cluster.connect();
+    wait_until("a write takes under 0.5 s", 2 * MAX_UNAVAILABILITY, || {
+        let start_time = Instant::now();
+        client.try_call([b"SET", b"key", &value[..]]).is_ok_and(|reply| reply.is_ok())
+            && start_time.elapsed() < Duration::from_millis(500)
+    });
+    // A return would start 9 s after the takeover.
+    thread::sleep(Duration::from_secs(12));
+    for controller in cluster.find_nodes(Role::Controller) {
+        assert!(!cluster.read_log(controller).contains("StartHandoff"));
+    }
+}
+
 /// `is_faulty` selects the owner's links by the index of the storage node.
 fn verify_replacement_of_owner(is_faulty: fn(usize, Service) -> bool, max_duration: Duration) {
     const KEY_COUNT: usize = 3000;
