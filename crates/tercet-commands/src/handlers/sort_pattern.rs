@@ -104,17 +104,22 @@ pub(super) fn copy_values<'a>(
 pub(super) enum Pattern<'a> {
     /// `#`
     Element,
+    /// It has no `*`, and names no value.
+    Null,
     /// `prefix*suffix`, optionally followed by `->field`.
     Key { prefix: &'a [u8], suffix: &'a [u8], field: Option<&'a [u8]> },
 }
 
 impl<'a> Pattern<'a> {
-    /// Returns `None` unless a hash tag before the `*` puts every key in `slot`.
+    /// Returns `None` unless a hash tag before the `*` puts every key in `slot`. A pattern without `*` must hash to it.
     pub(super) fn parse(text: &'a [u8], slot: u16) -> Option<Self> {
         if text == b"#" {
             return Some(Self::Element);
         }
-        let (prefix, rest) = text.split_at(text.iter().position(|&byte| byte == b'*')?);
+        let Some(star_index) = text.iter().position(|&byte| byte == b'*') else {
+            return (hash_slot(text) == slot).then_some(Self::Null);
+        };
+        let (prefix, rest) = text.split_at(star_index);
         let tag = &prefix[prefix.iter().position(|&byte| byte == b'{')? + 1..];
         let tag_length = tag.iter().position(|&byte| byte == b'}')?;
         if tag_length == 0 || hash_slot(prefix) != slot {
@@ -135,7 +140,11 @@ impl<'a> Pattern<'a> {
         transaction: &'v mut Transaction,
         element: &'v [u8],
     ) -> CommandResult<Option<&'v [u8]>> {
-        let Self::Key { prefix, suffix, field } = *self else { return Ok(Some(element)) };
+        let (prefix, suffix, field) = match *self {
+            Self::Element => return Ok(Some(element)),
+            Self::Null => return Ok(None),
+            Self::Key { prefix, suffix, field } => (prefix, suffix, field),
+        };
         Ok(match (transaction.get_value(&[prefix, element, suffix].concat())?, field) {
             (Some(ValueView::String(value)), None) => Some(value),
             (Some(ValueView::Hash(hash)), Some(field)) => hash.get(field),

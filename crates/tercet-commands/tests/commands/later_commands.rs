@@ -81,6 +81,21 @@ fn sort_reads_only_keys_of_its_own_slot() {
 }
 
 #[test]
+fn sort_pattern_without_a_star_gives_nulls_in_its_own_slot() {
+    let mut slot = TestSlot::new();
+    slot.get_reply("RPUSH a 1 2");
+    slot.get_reply("SET {a}name value");
+    for pattern in ["{a}name", "a"] {
+        let reply = slot.get_reply(&format!("SORT a GET {pattern}"));
+        assert_eq!(
+            reply.as_array(),
+            Some(&[tercet_resp::Value::Null, tercet_resp::Value::Null][..])
+        );
+    }
+    assert!(slot.get_reply("SORT a GET {b}name").as_error().unwrap().contains("denied"));
+}
+
+#[test]
 fn trimming_by_references_keeps_max_deleted_id() {
     for policy in ["DELREF", "ACKED"] {
         let mut slot = TestSlot::new();
