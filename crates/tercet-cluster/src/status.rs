@@ -133,6 +133,10 @@ impl ClusterStatus {
             && self.cold_large_key_count + self.awaited_hot_key_count == 0
             && self.slot_counts.under_replicated == 0
             && self.controllers.iter().all(ControllerStatus::is_current)
+            && self
+                .compute_nodes
+                .iter()
+                .all(|node| node.state.is_retired() || !node.is_disconnected)
             && self.storage_nodes.iter().all(|node| node.state.is_retired() || node.is_usable())
     }
 }
@@ -306,6 +310,9 @@ pub struct ComputeStatus {
     /// The ports on which the node is listed as a replica of other nodes.
     #[serde(default)]
     pub read_replicas: Vec<ReadReplica>,
+    /// It renews its leases, but has no session with the leader. So it can neither take slots nor hand them off.
+    #[serde(default)]
+    pub is_disconnected: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -10,13 +10,10 @@ use crate::{CertificateKind, CertificateState, format_trust_advice};
 
 const MAX_LISTED_ADDRESSES: usize = 5;
 
-pub fn add_diagnosis<'a>(
-    status: &mut ClusterStatus,
-    disconnected_addresses: impl Iterator<Item = &'a String>,
-) {
+pub fn add_diagnosis(status: &mut ClusterStatus) {
     status.problems.extend(find_problems(status));
     let label = "Compute nodes that do not reach the controller leader";
-    status.problems.extend(list_addresses(label, disconnected_addresses));
+    status.problems.extend(list_compute_nodes(status, label, |node| node.is_disconnected));
     status.activities = find_activities(status);
     let counts = status.slot_counts;
     let condition = if counts.serving == 0 {

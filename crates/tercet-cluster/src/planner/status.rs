@@ -87,11 +87,7 @@ impl Planner {
         let copy_problems = self.replicas.list_problems(topology);
         status.is_copy_blocked = !copy_problems.is_empty();
         status.problems.extend(copy_problems);
-        let disconnected_nodes = topology.compute_nodes.iter().filter(|&(&id, _)| {
-            let health = liveness.get_compute_health(id);
-            health.is_renewing() && !health.is_connected
-        });
-        diagnosis::add_diagnosis(&mut status, disconnected_nodes.map(|(_, node)| &node.address));
+        diagnosis::add_diagnosis(&mut status);
         if !self.replicas.awaited_readers.is_empty() {
             let names = Vec::from_iter(self.replicas.awaited_readers.iter().map(String::as_str));
             status.activities.push(format!(
@@ -216,7 +212,8 @@ fn add_nodes(status: &mut ClusterStatus, topology: &Topology, liveness: &Livenes
 
     let empty_report = ComputeReport::default();
     for (&id, node) in &topology.compute_nodes {
-        let report = liveness.get_compute_health(id).report.unwrap_or(&empty_report);
+        let health = liveness.get_compute_health(id);
+        let report = health.report.unwrap_or(&empty_report);
         status.compute_nodes.push(ComputeStatus {
             id,
             address: node.address.clone(),
@@ -225,6 +222,7 @@ fn add_nodes(status: &mut ClusterStatus, topology: &Topology, liveness: &Livenes
                 NodeState::Down if is_replaced(id) => NodeState::Replaced,
                 state => state,
             },
+            is_disconnected: health.is_renewing() && !health.is_connected,
             slot_count: slot_counts.get(&id).copied().unwrap_or(0),
             partly_resident_slot_count: report.partly_resident_slot_count,
             operations_per_second: report

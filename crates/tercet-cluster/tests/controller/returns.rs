@@ -293,6 +293,23 @@ fn restart_is_not_safe_while_a_successor_loads_hot_keys() {
 }
 
 #[test]
+fn restart_is_not_safe_while_a_compute_node_reaches_no_controller() {
+    let mut cluster = MockCluster::start(3, 3);
+    let node = cluster.get_owner(0);
+    for is_partitioned in [false, true, false] {
+        cluster.get_node_mut(node).is_partitioned_from_leader = is_partitioned;
+        cluster.run_for(SECOND * 8);
+        let status = cluster.get_status();
+        assert!(status.is_serving);
+        assert_eq!(status.is_restart_safe(), !is_partitioned);
+        assert_eq!(
+            status.problems.concat().contains("do not reach the controller"),
+            is_partitioned
+        );
+    }
+}
+
+#[test]
 fn restart_is_not_safe_beside_a_faulty_disk() {
     let faults: [fn(&mut StorageStatus); 3] = [
         |node| node.is_disk_full = true,
