@@ -14,6 +14,9 @@
 - **Fix:** only that list decides.
 - **Test:** the second half of `source_refuses_writes_after_an_unplanned_promotion`.
 
+`tercet remove-reader` deliberately leaves that list alone. An operator may remove the stale name of a source that has just returned, and the source would then keep accepting writes that are lost.
+The opposite mistake, an exporter that is run against a retired and promoted standby, stops the source until `promote --abandon-standby`, and loses nothing.
+
 ## What cannot be fixed
 
 **Before an exporter reaches both clusters.** A source that hears nothing from the other region sees the same in two cases: that region is lost, or it has been promoted. It must accept writes in the first,

@@ -6,6 +6,7 @@
 //! repeated or late request does nothing, and whoever changes the markers fences the exporter.
 
 mod acquisition;
+mod demotion_record;
 mod marker;
 mod metadata;
 mod promotion;

@@ -24,6 +24,7 @@ use tercet_reader::NamedPosition;
 use tokio::time::{Instant, sleep};
 
 use super::acquisition::list_reader_names;
+use super::demotion_record::{is_unguarded_demotion, record_demotion};
 use super::marker::{Marker, PROMOTION_RUN_ID, find_complete_time_ms};
 use super::relay::{clear_current_standbys, read_topology, swap_role};
 use super::target::{Target, format_parts_key, generate_role};
@@ -176,6 +177,9 @@ async fn demote_cluster(cluster: &mut Cluster, args: &DemoteArgs) -> Result<()> 
             }
         }
         let new_role = plan_demotion(role, rand::random());
+        if role != Some(new_role) && !is_unguarded_demotion(&cluster.topology) {
+            record_demotion(&cluster.controller, &cluster.topology, new_role).await?;
+        }
         if role == Some(new_role) || cluster.try_set_role(new_role).await? {
             break new_role;
         }
@@ -359,6 +363,12 @@ async fn promote_source(cluster: &mut Cluster, args: &PromoteArgs) -> Result<()>
         let role = cluster.get_role().context("the cluster has no role")?;
         match plan_call_off(role.state, args.abandon_standby) {
             CallOffStep::Promote => {
+                ensure!(
+                    args.abandon_standby || !is_unguarded_demotion(&cluster.topology),
+                    "the cluster was not promoted, since its standby may have been: the previous release has \
+                     demoted it, or an exporter before an upgrade was finalized. Make it a standby of that \
+                     cluster, or pass --abandon-standby if that cluster will accept no writes"
+                );
                 if cluster.try_promote(None).await? {
                     let cluster_id = cluster.topology.cluster_id;
                     print_line(format_args!(

@@ -26,7 +26,7 @@ pub async fn read_topology(controller: &ControllerClient) -> Result<Arc<Topology
 }
 
 /// Returns false if `key` has changed since `topology`.
-async fn swap_value(
+pub async fn swap_value(
     controller: &ControllerClient,
     topology: &Topology,
     key: &str,

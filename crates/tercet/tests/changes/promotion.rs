@@ -118,6 +118,27 @@ fn source_is_demoted_before_an_upgrade_is_finalized() {
     standby.run_command(&["promote", "--abandon-source"]);
     exporter.assert_exit(0, "");
     wait_for_write_refusal(source);
+    assert_fails_with(source.build_command(&["promote"]), "its standby may have been");
+}
+
+/// That release leaves the source in this role, also once the standby has been promoted.
+#[test]
+fn source_that_the_previous_release_has_demoted_is_not_promoted() {
+    let source = Cluster::builder().compute_nodes(1).start();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let controller =
+            ControllerClient::spawn(Network::default(), source.get_addresses(Role::Controller));
+        let key = tercet_cluster::StandbyRole::KEY.to_owned();
+        controller.swap_metadata(key, None, Some("1 demoted".into())).await.unwrap();
+    });
+    for _ in 0..2 {
+        assert_fails_with(source.build_command(&["promote"]), "its standby may have been");
+        source.run_command(&["demote"]);
+    }
+    source.run_command(&["promote", "--abandon-standby"]);
+    for command in ["demote", "demote", "promote"] {
+        source.run_command(&[command]);
+    }
 }
 
 /// The source returns only after the promoted cluster has been demoted, so it still accepts writes.
