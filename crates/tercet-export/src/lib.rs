@@ -32,7 +32,8 @@ async fn select_mode(args: &ExportArgs) -> Result<()> {
     let (network, controller) = connect_to_cluster(&args.network).await?;
     let client = ClusterClient::new(controller.clone(), Connector::new(&args.client, &network)?);
     let source = Source { requires_complete_slots: true, ..Source::new(network, controller) };
-    let verify = |peer| verify_peer(peer, client.clone(), Direction::Export, 0);
+    let verified_source = source.clone();
+    let verify = |peer| verify_peer(peer, client.clone(), verified_source, Direction::Export, 0);
     match (&args.rdb, &args.target) {
         (Some(path), _) if args.verify => verify(Peer::Files(vec![path.clone()])).await,
         (Some(path), _) => {

@@ -13,6 +13,7 @@ use tercet_loader::{ClusterClient, quote_bytes};
 use tercet_migration::key_hashes::{KeyHashes, hash_key};
 use tercet_migration::rdb_input::{FileInput, MAX_CONCURRENT_FILES, read_files};
 use tercet_migration::{Libraries, print_line, run_with_progress};
+use tercet_reader::Source;
 use tercet_resp::hash_slot;
 
 use crate::ImportArgs;
@@ -74,11 +75,11 @@ async fn check_files(args: &ImportArgs, client: &ClusterClient) -> Result<Librar
     Ok(libraries)
 }
 
-pub async fn import_files(args: &ImportArgs, client: ClusterClient) -> Result<()> {
+pub async fn import_files(args: &ImportArgs, client: ClusterClient, storage: Source) -> Result<()> {
     let start = Instant::now();
     let checked_libraries = check_files(args, &client).await.context("nothing was written")?;
     let total_bytes = args.rdb.iter().flat_map(std::fs::metadata).map(|file| file.len()).sum();
-    let session = Session::start(args, client, None).await?;
+    let session = Session::start(args, client, storage, None).await?;
     let (sink, reader_sink) = (session.sink.clone(), session.sink.clone());
     let load_libraries = async |libraries: &Libraries| {
         // A part must agree with the other parts, as the files of one import must with each other.

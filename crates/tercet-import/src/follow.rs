@@ -58,7 +58,8 @@ pub async fn follow_source(
     let (first_libraries, times_ms) =
         StopSignals::listen()?.run(check).await.context("nothing was written")?;
     let clock_ms = times_ms.into_iter().min().expect("a shard exists") - CLOCK_MARGIN_MS;
-    let session = Session::start(args, client.clone(), Some(clock_ms.try_into()?)).await?;
+    let session =
+        Session::start(args, client.clone(), storage.clone(), Some(clock_ms.try_into()?)).await?;
     let sink = session.sink.clone();
     let followers = shards.into_iter().map(|shard| Follower::new(shard, sink.clone())).collect();
     let migration = Migration { followers, sink, loaded_libraries: first_libraries.clone().into() };

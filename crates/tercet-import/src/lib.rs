@@ -48,12 +48,15 @@ async fn select_mode(args: &ImportArgs) -> Result<()> {
     if args.part.finish {
         return files::finish_parts(&client).await;
     }
-    let verify = |peer| verify_peer(peer, client.clone(), Direction::Import, args.ttl_tolerance_ms);
+    let source = Source::new(network, controller);
+    let verify = |peer| {
+        verify_peer(peer, client.clone(), source.clone(), Direction::Import, args.ttl_tolerance_ms)
+    };
     let Some(address) = &args.source else {
         if args.verify {
             return verify(Peer::Files(args.rdb.clone())).await;
         }
-        return files::import_files(args, client).await;
+        return files::import_files(args, client, source).await;
     };
     let shards = Shard::discover_all(&args.create_source_connector()?, address)
         .await
@@ -61,5 +64,5 @@ async fn select_mode(args: &ImportArgs) -> Result<()> {
     if args.verify {
         return verify(Peer::Shards(shards)).await;
     }
-    follow::follow_source(args, shards, client, &Source::new(network, controller)).await
+    follow::follow_source(args, shards, client, &source).await
 }

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use tercet_loader::{ClusterClient, Loader, LoaderConfig, WriteQueue};
 use tercet_migration::{Libraries, print_line};
+use tercet_reader::Source;
 use tercet_resp::SLOT_COUNT;
 
 use crate::ImportArgs;
@@ -32,6 +33,7 @@ pub struct Sink {
     pub queue: Arc<WriteQueue>,
     /// See [`Loader::get_guarded_client`].
     pub client: ClusterClient,
+    pub storage: Source,
     pub uncertain_keys: UncertainKeys,
     /// The value of `--slots`.
     pub slots: Option<BTreeSet<u16>>,
@@ -65,6 +67,7 @@ impl Session {
     pub async fn start(
         args: &ImportArgs,
         client: ClusterClient,
+        storage: Source,
         expiry_time_ms: Option<u64>,
     ) -> Result<Self> {
         let advice = if args.rdb.is_empty() {
@@ -91,6 +94,7 @@ impl Session {
         let sink = Arc::new(Sink {
             queue: loader.get_queue(),
             client: loader.get_guarded_client(),
+            storage,
             uncertain_keys: UncertainKeys::new(loader.get_unconfirmed_keys()),
             slots,
             slot_coverage: SlotCoverage::new(),

@@ -14,6 +14,9 @@ const MAX_RESTORE_BYTES: usize = 256 << 10;
 /// For a string, a stream or a document. A node of 1 GiB accepts three times as much.
 const MAX_UNDIVIDED_BYTES: usize = 8 << 20;
 const ELEMENT_OVERHEAD_BYTES: usize = 16;
+/// The log repeats the key for each member, and the key, group and consumer for each pending entry. A
+/// node reserves memory for those names, so they count towards a command's size at this fraction.
+const REPEATED_NAME_DIVISOR: usize = 4;
 /// An incomplete string, stream or document expires this much later, since its remaining commands
 /// need the key.
 const DEADLINE_MARGIN_MS: u64 = 24 * 3_600_000;
@@ -64,21 +67,22 @@ fn is_large_collection(value: &RdbValue) -> bool {
 }
 
 /// Whether [`Pipeline::add_replacement`] needs several commands to write `value` to Tercet.
-pub fn needs_several_commands(value: &RdbValue) -> bool {
-    is_large_value(value, MAX_UNDIVIDED_BYTES)
+pub fn needs_several_commands(key: &[u8], value: &RdbValue) -> bool {
+    is_large_value(key, value, MAX_UNDIVIDED_BYTES)
         || matches!(value, RdbValue::Stream(stream) if stream.get_deduplication().is_some())
 }
 
-fn is_large_value(value: &RdbValue, max_bytes: usize) -> bool {
+fn is_large_value(key: &[u8], value: &RdbValue, max_bytes: usize) -> bool {
     /// The estimate of a stream of tiny entries exceeds its payload by about this factor.
     const MAX_ESTIMATE_RATIO: usize = 16;
     match value {
         RdbValue::String(bytes) => bytes.len() > max_bytes,
         RdbValue::Stream(stream) => {
             let estimate = estimate_payload_bytes(stream);
-            estimate > max_bytes
-                && (estimate > MAX_ESTIMATE_RATIO * max_bytes
-                    || value.encode_payload(Dialect::Redis).len() > max_bytes)
+            stream.count_repeated_bytes(key.len()) / REPEATED_NAME_DIVISOR > max_bytes
+                || estimate > max_bytes
+                    && (estimate > MAX_ESTIMATE_RATIO * max_bytes
+                        || value.encode_payload(Dialect::Redis).len() > max_bytes)
         }
         RdbValue::Json(document) => document.as_bytes().len() * MAX_TEXT_RATIO > max_bytes,
         _ => is_large_collection(value),
@@ -165,7 +169,7 @@ impl Pipeline {
         let mut buffer = itoa::Buffer::new();
         let deadline = buffer.format(deadline_ms.unwrap_or(0)).as_bytes();
         if is_large_collection(value)
-            || self.format.is_none() && is_large_value(value, self.max_undivided_bytes)
+            || self.format.is_none() && is_large_value(key, value, self.max_undivided_bytes)
         {
             self.add_parts(key, value, deadline_ms);
         } else if let RdbValue::String(value) = value {
@@ -220,21 +224,21 @@ impl Pipeline {
     /// Adds commands that extend `key` by the elements of a list, set, sorted set or hash. Each part is
     /// followed by its deadlines, so that an interrupted or late write still expires.
     pub fn add_elements(&mut self, key: &[u8], value: &RdbValue, deadline_ms: Option<u64>) {
-        let mut index = 0;
+        let (mut index, name_bytes) = (0, key.len() / REPEATED_NAME_DIVISOR);
         loop {
             let count = match value {
                 RdbValue::List(elements) | RdbValue::Set(elements) => self.add_part(
                     [if matches!(value, RdbValue::List(_)) { b"RPUSH" } else { b"SADD" }, key],
                     &elements[index..],
                     1,
-                    |element| element.len(),
+                    |element| element.len() + name_bytes,
                     |writer, element| writer.write_bulk(element),
                 ),
                 RdbValue::SortedSet(entries) => self.add_part(
                     [b"ZADD", key],
                     &entries[index..],
                     2,
-                    |(member, _)| member.len(),
+                    |(member, _)| member.len() + name_bytes,
                     |writer, (member, score)| {
                         writer.write_bulk(DoubleBuffer::new().format(*score).as_bytes());
                         writer.write_bulk(member);
@@ -245,7 +249,7 @@ impl Pipeline {
                         [b"HSET", key],
                         &fields[index..],
                         2,
-                        |field| field.name.len() + field.value.len(),
+                        |field| field.name.len() + field.value.len() + name_bytes,
                         |writer, field| {
                             writer.write_bulk(&field.name);
                             writer.write_bulk(&field.value);

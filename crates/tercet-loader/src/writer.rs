@@ -34,6 +34,8 @@ const EXPORT_MARKER_PREFIX: &str = "tercet-export:";
 const MARKER_TTL_SECONDS: &[u8] = b"86400";
 /// The starts of the replies to a transaction whose record or whose requests are too large.
 const SIZE_ERRORS: [&str; 2] = ["ERR the changes exceed", "ERR transaction exceeds"];
+/// The start of the reply to a transaction that has found too little working memory.
+const RESERVATION_ERROR: &str = "OOM the command needs";
 const REQUEST_LIMIT_PARAMETER: &str = "client-query-buffer-limit";
 /// Keeps the records of the parts far below the limit.
 const SPLIT_PART_COUNT: usize = 16;
@@ -45,19 +47,25 @@ const KEYS_PER_DELETION: &[u8] = b"1000";
 pub struct Markers {
     run_id: u64,
     used_permits: Mutex<BTreeSet<WritePermit>>,
+    /// Those under which a list of [`SlotWriter::commit_in_parts`] may remain.
+    parts_permits: Mutex<BTreeSet<WritePermit>>,
     /// Transactions whose commit only a marker confirmed.
     pub lost_reply_count: AtomicU64,
 }
 
 impl Markers {
     pub fn generate() -> Self {
-        let (used_permits, lost_reply_count) = Default::default();
-        Self { run_id: rand::random(), used_permits, lost_reply_count }
+        let (used_permits, parts_permits, lost_reply_count) = Default::default();
+        Self { run_id: rand::random(), used_permits, parts_permits, lost_reply_count }
     }
 
-    fn format_key(&self, WritePermit { slot, marker_index }: WritePermit) -> Vec<u8> {
-        let tag = find_slot_tag(slot);
-        format!("{MARKER_PREFIX}{:016x}:{{{tag}}}:{marker_index}", self.run_id).into_bytes()
+    fn format_key(&self, permit: WritePermit) -> Vec<u8> {
+        format_marker_key(self.run_id, permit)
+    }
+
+    /// It has the format of a marker, so that the tools of every release skip it.
+    fn format_parts_key(&self, permit: WritePermit) -> Vec<u8> {
+        format_marker_key(!self.run_id, permit)
     }
 
     pub(crate) fn get_guard(&self, slot: u16) -> Guard {
@@ -67,11 +75,20 @@ impl Markers {
     /// The guards must have been released, or an unfinished transaction could write a marker again.
     pub async fn delete_all(&self, client: &ClusterClient) -> Result<()> {
         let encode = |&permit: &WritePermit| {
-            Pipeline::from_command(permit.slot, &[b"DEL", &self.format_key(permit)])
+            let mut pipeline =
+                Pipeline::from_command(permit.slot, &[b"DEL", &self.format_key(permit)]);
+            if self.parts_permits.lock().contains(&permit) {
+                pipeline.add_command(&[b"DEL", &self.format_parts_key(permit)]);
+            }
+            pipeline
         };
         let pipelines = self.used_permits.lock().iter().map(encode).collect();
         execute_all(client, pipelines).await.map(drop)
     }
+}
+
+fn format_marker_key(run_id: u64, WritePermit { slot, marker_index }: WritePermit) -> Vec<u8> {
+    format!("{MARKER_PREFIX}{run_id:016x}:{{{}}}:{marker_index}", find_slot_tag(slot)).into_bytes()
 }
 
 pub fn format_export_marker_key(slot: u16) -> String {
@@ -116,6 +133,8 @@ struct Transaction {
     old_marker_value: Option<Value>,
     markers: Arc<Markers>,
     pipeline: Pipeline,
+    /// Whether the caller can divide it, instead of waiting for working memory.
+    is_divisible: bool,
 }
 
 enum Outcome {
@@ -125,6 +144,22 @@ enum Outcome {
     Refused(usize, String),
     /// The transaction has executed, and any of its commands may have failed.
     LostReply,
+    /// No command has taken effect, because the request at `index` exceeds the node's limit.
+    OversizedRequest { index: usize, limit_bytes: usize },
+}
+
+impl Outcome {
+    /// Returns the first error.
+    fn into_error(self) -> Option<String> {
+        match self {
+            Self::Executed(errors) => errors.into_iter().next().map(|(_, error)| error),
+            Self::Refused(_, error) => Some(error),
+            Self::LostReply => None,
+            Self::OversizedRequest { limit_bytes, .. } => {
+                Some(format!("a request exceeds the compute node's limit of {limit_bytes} bytes"))
+            }
+        }
+    }
 }
 
 impl Transaction {
@@ -133,7 +168,8 @@ impl Transaction {
         let (id, marker): ([u8; 16], _) = (rand::random(), markers.format_key(permit));
         let arguments = [b"SET", &marker[..], &id, b"EX", MARKER_TTL_SECONDS];
         let pipeline = Pipeline::from_command(permit.slot, &arguments);
-        Self { id, marker, old_marker_value: None, markers: markers.clone(), pipeline }
+        let markers = markers.clone();
+        Self { id, marker, old_marker_value: None, markers, pipeline, is_divisible: false }
     }
 
     async fn commit(&mut self, client: &ClusterClient) -> Result<Outcome> {
@@ -155,6 +191,7 @@ impl Transaction {
                 // The node can evict the earlier parts of a large key only while its slot is idle.
                 Ok(Outcome::Refused(_, error))
                     if error.starts_with("OOM")
+                        && !(self.is_divisible && error.starts_with(RESERVATION_ERROR))
                         && first_oom_time.get_or_insert_with(Instant::now).elapsed()
                             < OOM_TIMEOUT =>
                 {
@@ -180,21 +217,14 @@ impl Transaction {
         // The user need not have this permission.
         let reply = connection.call(&["CONFIG", "GET", REQUEST_LIMIT_PARAMETER]).await?;
         let limit = reply.get_field(REQUEST_LIMIT_PARAMETER).and_then(Value::as_integer);
-        Ok(limit.filter(|&limit| length as i64 > limit).map(|limit| {
-            let error = format!(
-                "a request of {length} bytes exceeds the compute node's limit of {limit} bytes, \
-                 which follows from its --total-memory and --max-request-buffer"
-            );
-            Outcome::Refused(index, error)
-        }))
+        let limit = limit.and_then(|limit| limit.try_into().ok()).filter(|&limit| length > limit);
+        Ok(limit.map(|limit_bytes| Outcome::OversizedRequest { index, limit_bytes }))
     }
 
     async fn try_commit(&mut self, connection: &mut Connection, is_retry: bool) -> Result<Outcome> {
         let (marker, guard) = (&self.marker, self.markers.get_guard(self.pipeline.slot));
         let guard_key = guard.format_key();
-        if is_retry && let Some(refusal) = self.find_oversized_request(connection).await? {
-            return Ok(refusal);
-        }
+        let refusal = if is_retry { self.find_oversized_request(connection).await? } else { None };
         let mut check = Pipeline::from_command(guard.slot, &[b"WATCH", marker, &guard_key]);
         check.add_command(&[b"GET", marker]);
         check.add_command(&[b"GET", &guard_key]);
@@ -215,6 +245,10 @@ impl Transaction {
             "another client has changed key {}, so the outcome of a transaction is unknown",
             quote_bytes(marker)
         );
+        if let Some(refusal) = refusal {
+            connection.call(&["DISCARD"]).await?;
+            return Ok(refusal);
+        }
         let command_count = self.pipeline.count_commands();
         let replies = connection.exchange(&[&self.pipeline.requests], command_count).await?;
         check_transient_errors(&replies)?;
@@ -268,7 +302,17 @@ impl SlotWriter {
         let command_indexes = batch.encode_commands(&mut transaction.pipeline, self.overwrites)?;
         let find_write_index =
             |command_index| command_indexes[1..].partition_point(|&index| index <= command_index);
-        let outcome = transaction.commit(&self.client).await.with_context(|| {
+        let is_divisible = batch.count_writes() > 1 && !batch.is_atomic;
+        transaction.is_divisible = is_divisible;
+        let commit = async {
+            match transaction.commit(&self.client).await? {
+                Outcome::OversizedRequest { limit_bytes, .. } => {
+                    self.commit_in_parts(permit, transaction, limit_bytes).await
+                }
+                outcome => Ok(outcome),
+            }
+        };
+        let outcome = commit.await.with_context(|| {
             format!("the transaction that starts with key {}", quote_bytes(batch.get_key(0)))
         })?;
         let failure = match outcome {
@@ -277,11 +321,11 @@ impl SlotWriter {
                 self.unconfirmed_keys.record_batch(permit.slot, batch, &indexes)?;
                 return batch.check_values();
             }
-            // A short command, such as BITOP, can log a large value.
+            // A short command, such as BITOP, can log a large value. Each change repeats its key.
             Outcome::Refused(_, error)
-                if SIZE_ERRORS.iter().any(|prefix| error.starts_with(prefix))
-                    && batch.count_writes() > 1
-                    && !batch.is_atomic =>
+                if is_divisible
+                    && (error.starts_with(RESERVATION_ERROR)
+                        || SIZE_ERRORS.iter().any(|prefix| error.starts_with(prefix))) =>
             {
                 for part in batch.split_writes(SPLIT_PART_COUNT) {
                     Box::pin(self.write_batch(permit, &part)).await?;
@@ -289,6 +333,9 @@ impl SlotWriter {
                 None
             }
             Outcome::Refused(index, error) => Some((index, error)),
+            Outcome::OversizedRequest { index, .. } => {
+                outcome.into_error().map(|error| (index, error))
+            }
             Outcome::Executed(errors) => {
                 let indexes = Vec::from_iter(errors.iter().map(|error| find_write_index(error.0)));
                 self.unconfirmed_keys.record_batch(permit.slot, batch, &indexes)?;
@@ -299,6 +346,46 @@ impl SlotWriter {
         let key = batch.get_key(find_write_index(index));
         ensure!(!error.starts_with("BUSYKEY"), describe_duplicate(key));
         bail!("key {}: {error}", quote_bytes(key))
+    }
+
+    /// Commits the commands of `refused`, at the same indexes. Its requests above `limit_bytes` are first
+    /// pushed to a list, from which EXECPARTS executes them.
+    async fn commit_in_parts(
+        &self,
+        permit: WritePermit,
+        refused: Transaction,
+        limit_bytes: usize,
+    ) -> Result<Outcome> {
+        self.markers.parts_permits.lock().insert(permit);
+        let key = &self.markers.format_parts_key(permit)[..];
+        let mut transaction = Transaction::begin(permit, &self.markers);
+        transaction.is_divisible = refused.is_divisible;
+        // The first push fails if a node with a higher limit has executed a late attempt of `refused`.
+        let mut old_marker_value = refused.old_marker_value;
+        let mut is_first_push = true;
+        // This leaves out the marker's SET, and EXEC.
+        let requests = refused.pipeline.iter_requests().enumerate();
+        for (index, request) in requests.take(refused.pipeline.count_commands() - 1).skip(1) {
+            if request.len() <= limit_bytes {
+                transaction.pipeline.add_request(request);
+                continue;
+            }
+            for part in request.chunks(BATCH_BYTES) {
+                let mut push = Transaction::begin(permit, &self.markers);
+                push.old_marker_value = old_marker_value.take();
+                if std::mem::take(&mut is_first_push) {
+                    push.pipeline.add_command(&[b"DEL", key]);
+                }
+                push.pipeline.add_command(&[b"RPUSH", key, part]);
+                push.pipeline.add_command(&[b"EXPIRE", key, MARKER_TTL_SECONDS]);
+                if let Some(error) = push.commit(&self.client).await?.into_error() {
+                    return Ok(Outcome::Refused(index, error));
+                }
+            }
+            let length = request.len().to_string();
+            transaction.pipeline.add_command(&[b"EXECPARTS", key, length.as_bytes()]);
+        }
+        transaction.commit(&self.client).await
     }
 
     /// RESTORE's own check is not enough: its reply can be lost, and a long key is written by SET.
@@ -352,12 +439,9 @@ impl SlotWriter {
                 // The empty transaction then fails if the guard is gone.
                 retry.wait_after(io::Error::other("the slot is changing its owner").into()).await?;
             }
-            let error = match transaction.commit(&self.client).await? {
-                Outcome::Executed(mut errors) if !errors.is_empty() => errors.swap_remove(0).1,
-                Outcome::Refused(_, error) => error,
-                _ => continue,
-            };
-            bail!("cannot delete keys: {error}");
+            if let Some(error) = transaction.commit(&self.client).await?.into_error() {
+                bail!("cannot delete keys: {error}");
+            }
         }
     }
 }

@@ -121,6 +121,7 @@ pub enum ServerCommand {
     WaitAof,
     Discard,
     Exec,
+    ExecParts,
     Multi,
     Unwatch,
     Watch,
@@ -358,6 +359,7 @@ pub(super) fn define_groups() -> Vec<Group> {
         ("transactions", vec![
             define_server("discard", 1, "noscript loading stale fast allow_busy @transaction", Discard),
             define_server("exec", -1, "noscript loading stale skip_slowlog no_mandatory_keys @transaction", Exec).with_keys(Conditions, "RO access").with_residency(Residency::Conditions).with_difference("Also accepts the [conditions](#conditional-transactions) of Valkey 9.2."),
+            define_server("execparts", 3, "write denyoom noscript @transaction @dangerous", ExecParts).with_keys(Index(1), "RW access delete").with_min_version(ClusterVersion(7)).with_difference("Only in Tercet, for imports and restores. In a transaction, pops a write request of the given length from a list and executes it, so that the request can exceed `--max-request-buffer`."),
             define_server("multi", 1, "noscript loading stale fast allow_busy @transaction", Multi),
             define_server("unwatch", 1, "noscript loading stale fast allow_busy @transaction", Unwatch),
             define_server("watch", -2, "noscript loading stale fast allow_busy @transaction", Watch).with_keys(Range { first: 1, last: -1, step: 1 }, "RO"),

@@ -12,6 +12,7 @@ mod cross_slot;
 mod data_command;
 mod diagnostics;
 mod exec_conditions;
+mod exec_parts;
 mod fence;
 mod hotkeys;
 mod info;
@@ -174,6 +175,7 @@ impl ServerContext<'_> {
 
             Multi => self.execute_multi()?,
             Exec => return Err("EXEC without MULTI".into()),
+            ExecParts => Box::pin(self.execute_execparts(spec, operands[0], operands[1])).await?,
             Discard => self.execute_discard().await?,
             Watch => self.execute_watch(spec, arguments)?,
             Unwatch => self.execute_unwatch().await,

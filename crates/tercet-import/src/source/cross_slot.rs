@@ -10,7 +10,7 @@ use tercet_commands::resolve_command;
 use tercet_data::effect::{Modification, decode_modified_keys};
 use tercet_data::{KeyHasher, SlotTable};
 use tercet_loader::{Pipeline, ReplacementWriter};
-use tercet_migration::verify::{build_version_query, parse_version};
+use tercet_migration::verify::{build_version_query, resolve_version};
 use tercet_resp::{Protocol, ReplyWriter, Value};
 use tokio::runtime::Handle;
 
@@ -37,7 +37,8 @@ pub fn queue_cross_slot_command(
     let mut effects = Vec::new();
     let mut transaction = table.begin(now_ms, &mut effects);
     for (key, replies) in keys.iter().zip(&replies) {
-        if let Some((value, deadline_ms)) = parse_version(replies)? {
+        let version = Handle::current().block_on(resolve_version(&sink.storage, key, replies))?;
+        if let Some((value, deadline_ms)) = version {
             value.store(&mut transaction, key)?;
             transaction.set_deadline(key, deadline_ms)?;
         }

@@ -22,6 +22,8 @@ const FIRST_PART_BYTES: usize = 64 << 10;
 /// Only full batches are written concurrently. They also have enough small elements that the server
 /// inserts them on another thread.
 const PART_BYTES: usize = BATCH_BYTES;
+/// The log repeats the key for each element, so parts shrink with each multiple of this key length.
+const LONG_KEY_BYTES: usize = 128;
 /// The type byte and the length.
 const EMPTY_STRING_VALUE: &[u8] = &[0, 0];
 
@@ -36,7 +38,7 @@ fn find_divided_value<R: BufRead>(
         (None, part) if part.len() > max_undecoded_bytes => Cow::Owned(decode_value(part)?),
         (None, _) => return Ok(None),
     };
-    Ok(needs_several_commands(&value).then_some(value))
+    Ok(needs_several_commands(&reader.get_key().name, &value).then_some(value))
 }
 
 /// Verifies the checksum, and that Tercet can decode and store every key. Calls `handle_key` for
@@ -86,10 +88,14 @@ pub fn import_snapshot(input: impl BufRead, slots: Option<&SlotSet>, sink: &Sink
         }
         let is_expired = deadline_ms.is_some_and(|deadline_ms| deadline_ms <= sink.expiry_time_ms);
         let (mut write, mut has_more) = (Write::Create { deadline_ms }, true);
+        let part_bytes = PART_BYTES.div_ceil(1 + reader.get_key().name.len() / LONG_KEY_BYTES);
         while has_more {
             let is_first = matches!(write, Write::Create { .. });
-            has_more =
-                reader.read_value_part(if is_first { FIRST_PART_BYTES } else { PART_BYTES })?;
+            has_more = reader.read_value_part(if is_first {
+                FIRST_PART_BYTES.min(part_bytes)
+            } else {
+                part_bytes
+            })?;
             sink.snapshot_bytes.fetch_add(reader.get_offset() - reported_offset, Relaxed);
             reported_offset = reader.get_offset();
             if reader.is_part_empty() {

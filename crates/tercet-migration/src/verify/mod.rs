@@ -3,6 +3,7 @@
 
 mod compare;
 mod hyperloglog;
+mod stored_version;
 
 use std::collections::BTreeMap;
 use std::io::BufRead;
@@ -17,8 +18,10 @@ use compare::Comparison;
 pub use compare::Version;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
+pub use stored_version::resolve_version;
 use tercet_loader::{ClusterClient, Pipeline, is_marker, quote_bytes};
 use tercet_rdb::{RdbError, decode_payload};
+use tercet_reader::Source;
 use tercet_resp::{SLOT_COUNT, Value, hash_slot};
 use tokio::sync::mpsc;
 
@@ -63,6 +66,7 @@ impl Direction {
 }
 
 struct Verification {
+    source: Source,
     direction: Direction,
     ttl_tolerance_ms: u64,
     /// Those of the peer's keys.
@@ -79,10 +83,12 @@ struct Verification {
 pub async fn verify_peer(
     peer: Peer,
     client: ClusterClient,
+    source: Source,
     direction: Direction,
     ttl_tolerance_ms: u64,
 ) -> Result<()> {
     let verification = Arc::new(Verification {
+        source,
         direction,
         ttl_tolerance_ms,
         key_hashes: KeyHashes::default(),
@@ -246,7 +252,8 @@ impl Verification {
             };
             self.key_count.fetch_add(batch.len() as u64, Relaxed);
             for ((key, peer_version), replies) in batch.into_iter().zip(replies) {
-                let version = parse_version(&replies)
+                let version = resolve_version(&self.source, &key, &replies)
+                    .await
                     .with_context(|| format!("cannot read key {}", quote_bytes(&key)))?;
                 if let Some(description) = comparison.find_difference(peer_version, version) {
                     self.report_difference("Key", &key, description);
