@@ -26,10 +26,12 @@ use tercet_cluster::ReaderPosition;
 use tercet_loader::{CONTROLLER_TIMEOUT, StopSignals, connect_to_cluster};
 use tercet_net::NetworkConfig;
 use tercet_reader::{NamedPosition, Source};
+use tercet_wire::ClusterVersion;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+const LOCATION_ID_VERSION: ClusterVersion = ClusterVersion(7);
 const INCREMENTS_PER_REPORT: u32 = 5;
 /// Well below the time after which the cluster stops keeping the log for a silent backup.
 const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(10);
@@ -179,7 +181,11 @@ async fn register_position(
     location: &Location,
     location_id: u64,
 ) -> NamedPosition {
-    // The previous release had no location ID. Its name would delay the moves of replicas for a day.
+    // An unused name delays the moves of replicas for a day. The previous release has no location ID and
+    // removes no name, so its name is used while a rollback is possible.
+    let is_finalized =
+        source.controller.get_topology().get_cluster_version() >= LOCATION_ID_VERSION;
+    let location_id = if is_finalized { location_id } else { 0 };
     let [name, former_name] = [location_id, 0].map(|seed| {
         let hash = xxh3_64_with_seed(location.name.as_bytes(), seed);
         format!("{}{hash:016x}", ReaderPosition::BACKUP_NAME_PREFIX)

@@ -256,6 +256,25 @@ fn reader_name_of_the_previous_release_is_removed() {
     assert_eq!(cluster.run_command(&["status"]).matches("backup-").count(), 1);
 }
 
+/// After a rollback nothing would remove another name.
+#[test]
+fn reader_name_is_that_of_the_previous_release_until_the_upgrade_is_finalized() {
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let controller =
+            ControllerClient::spawn(Network::default(), cluster.get_addresses(Role::Controller));
+        let key = tercet_cluster::CLUSTER_VERSION_KEY.to_owned();
+        let revision = controller.read_topology().await.metadata[&key].revision;
+        controller.swap_metadata(key, Some(revision), Some(vec![6].into())).await.unwrap();
+    });
+    let archiver = Archiver::start(&mut cluster, "1h");
+    archiver.stop(&mut cluster);
+    let hash = xxhash_rust::xxh3::xxh3_64(archiver.location.as_bytes());
+    let status = cluster.run_command(&["status"]);
+    assert!(status.contains(&format!("backup-{hash:016x}")), "{status}");
+    assert_eq!(status.matches("backup-").count(), 1);
+}
+
 #[test]
 fn crash_leaves_no_gap() {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
