@@ -8,7 +8,7 @@ use tercet_resp::encode_request;
 use tercet_testkit::{Connection, ReferenceServer, Value};
 
 use super::recorder::{History, Outcome, Read, Write};
-use super::workload::Command;
+use super::workload::{Command, translate_for_model};
 use crate::faults::get_error_code;
 
 /// `order` has the IDs of the writes that took effect.
@@ -147,7 +147,9 @@ fn call_all<'a>(
     commands: impl Iterator<Item = &'a Command> + Clone,
 ) -> Vec<Value> {
     let mut request = Vec::new();
-    commands.clone().for_each(|command| encode_request(&mut request, command));
+    commands
+        .clone()
+        .for_each(|command| encode_request(&mut request, &translate_for_model(command)));
     model.send_raw(&request).unwrap();
     commands.map(|command| normalize_reply(command, &model.receive().unwrap())).collect()
 }

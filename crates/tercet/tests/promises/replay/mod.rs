@@ -12,13 +12,13 @@ use std::time::{Duration, Instant};
 
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
-use tercet_testkit::{Cluster, ClusterBuilder, ReferenceServer, Role};
+use tercet_testkit::{Cluster, ClusterBuilder, DEFAULT_TIMEOUT, ReferenceServer, Role, wait_until};
 
 use self::recorder::{History, Outcome, Read, Recorder};
 use self::workload::KeyGroup;
 use crate::faults::{
-    FAULTS, StopGuard, create_generator, inject_fault, inject_faults, restart_nodes, run_schedule,
-    split_command, wait_until_ready,
+    FAULTS, StopGuard, create_generator, inject_fault, inject_faults, read_metric, restart_nodes,
+    run_schedule, split_command, wait_until_ready,
 };
 use crate::interruptions::inject_interruptions;
 use crate::sequences::{inject_owner_faults, inject_witness_faults};
@@ -31,6 +31,8 @@ const PHASE_DURATION_MS: usize = 100;
 /// Small, so that keys are read back from flushed and compacted files too.
 const MEMTABLE_SIZE: &str = "2MiB";
 const MIN_WRITE_COUNT: usize = 200;
+/// A slot of this shape also has JSON documents.
+const DOCUMENT_SHAPE: (usize, usize) = (10, 100);
 
 /// `shapes` has the member count and the member length of each slot's collections. A slot is used in
 /// one of every `phase_count` phases, so that its keys can become cold in the others.
@@ -50,12 +52,19 @@ fn record_with_faults(
 ) {
     let mut generator = create_generator();
     let mut cluster = builder.env("TERCET_MEMTABLE_SIZE", MEMTABLE_SIZE).start();
+    let nodes = Vec::from_iter(0..cluster.nodes().len());
+    if cluster.has_separate_hosts() {
+        // A node gets its `--host` when it restarts.
+        restart_nodes(&mut cluster, &nodes, Duration::ZERO);
+        wait_until_ready(&cluster);
+    }
     let addresses = cluster.get_addresses(Role::Compute);
     let create_group = |&(member_count, member_length)| KeyGroup {
         tag: format!("{{{}}}", generator.random::<u32>()),
         member_count,
         member_length,
         has_large_records,
+        has_documents: (member_count, member_length) == DOCUMENT_SHAPE,
     };
     let groups: Vec<_> = shapes.iter().map(create_group).collect();
     let mut histories: Vec<_> = groups.iter().map(|_| History::default()).collect();
@@ -91,6 +100,15 @@ fn record_with_faults(
             })
             .collect();
         let probe_keys = Vec::from_iter(groups.iter().map(|group| format!("{}probe", group.tag)));
+        if cluster.has_separate_hosts() {
+            wait_until("a read within its zone", DEFAULT_TIMEOUT, || {
+                let metric = "tercet_compute_local_confirmations_total";
+                cluster
+                    .find_nodes(Role::Compute)
+                    .into_iter()
+                    .any(|index| read_metric(&cluster, index, metric) > 0)
+            });
+        }
         inject_faults(&mut cluster, &mut generator, &probe_keys);
         drop(stop_guard);
         for (group, thread) in threads {
@@ -106,7 +124,6 @@ fn record_with_faults(
     // The first audit reads what compute nodes hold, and the second what storage holds.
     auditors.iter_mut().for_each(Recorder::read_all_keys);
     wait_until_ready(&cluster);
-    let nodes = Vec::from_iter(0..cluster.nodes().len());
     restart_nodes(&mut cluster, &nodes, Duration::ZERO);
     auditors.iter_mut().for_each(Recorder::read_all_keys);
 
@@ -130,8 +147,8 @@ fn record_with_faults(
 fn every_type_is_linearizable_under_faults() {
     // From four event loops on, replication has a thread of its own.
     record_and_check(
-        Cluster::builder().threads(4),
-        &[(4, 1), (12, 8), (150, 8), (600, 8), (600, 80)],
+        Cluster::builder().threads(4).separate_hosts(),
+        &[(4, 1), (12, 8), (150, 8), (600, 8), (600, 80), DOCUMENT_SHAPE],
         1,
     );
 }
@@ -149,7 +166,8 @@ fn large_keys_are_linearizable_while_they_are_evicted_and_reloaded() {
 #[test]
 fn evicted_keys_are_linearizable_under_faults() {
     let builder = Cluster::builder().env("TERCET_MAX_MEMORY", "1MB");
-    record_and_check(builder, &[(12, 80), (150, 200), (300, 100), (20, 1500)].repeat(4), 8);
+    let shapes = [(12, 80), (150, 200), (300, 100), (20, 1500)].repeat(4);
+    record_and_check(builder, &[&shapes[..], &[DOCUMENT_SHAPE]].concat(), 8);
 }
 
 #[test]
@@ -160,8 +178,17 @@ fn interrupted_catch_ups_and_handoffs_are_linearizable() {
 
 #[test]
 fn retained_and_followed_tables_are_linearizable() {
-    let shapes = [(4, 1), (12, 8), (150, 8), (600, 80), (20, 1500), (6000, 250), (6000, 250)];
-    record_with_faults(Cluster::builder(), &shapes, 1, false, inject_owner_faults);
+    let shapes = [
+        (4, 1),
+        (12, 8),
+        (150, 8),
+        (600, 80),
+        (20, 1500),
+        (6000, 250),
+        (6000, 250),
+        DOCUMENT_SHAPE,
+    ];
+    record_with_faults(Cluster::builder().separate_hosts(), &shapes, 1, false, inject_owner_faults);
 }
 
 #[test]
@@ -186,6 +213,7 @@ fn checker_rejects_each_kind_of_violation() {
         member_count: 10,
         member_length: 4,
         has_large_records: false,
+        has_documents: false,
     };
     let addresses = cluster.get_addresses(Role::Compute);
     let mut recorder = Recorder::new(&addresses, &group, 1, ChaCha8Rng::seed_from_u64(1));

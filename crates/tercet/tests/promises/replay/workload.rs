@@ -40,9 +40,29 @@ const COMBINING_READS: &str = "SINTER $e $e|SDIFF $e $e|ZINTER 2 $z $z WITHSCORE
 /// `%l` is a value of up to 5 MB. Records from 2 MiB on are stored in files of their own.
 const LARGE_WRITES: &str = "SET $b %l|SETRANGE $b %i %l|COPY $b $b REPLACE|MSET $b %l $v %m";
 const LARGE_VALUE_READS: &str = "STRLEN $b|GETRANGE $b %r|GETRANGE $b -9 -1|BITCOUNT $b";
+/// Valkey has no JSON, so [`translate_for_model`] maps each member of the document to a key.
+const DOCUMENT_WRITES: &str = "JSON.NUMINCRBY $j .number %n|JSON.SET $j .number %n|\
+    JSON.STRAPPEND $j .text \"%n\"|JSON.ARRAPPEND $j .array %n %n|JSON.ARRPOP $j .array 0";
+const DOCUMENT_READS: &str = "JSON.GET $j .number|JSON.STRLEN $j .text|JSON.ARRLEN $j .array";
+const EMPTY_DOCUMENT: &str = r#"JSON.SET $j . {"number":0,"text":"","array":[]}"#;
 const KEY_TYPES: [char; 7] = ['s', 'v', 'h', 'e', 'z', 'l', 'x'];
 /// Half of all accesses use these members, so that reads meet uncommitted writes.
 const HOT_MEMBER_COUNT: usize = 6;
+
+/// Returns a command that has the same reply on Valkey.
+pub fn translate_for_model(command: &Command) -> Command {
+    let Some(name) = command[0].strip_prefix("JSON.") else { return command.clone() };
+    let (name, path, operands) = match (name, command[2].as_str(), &command[3..]) {
+        ("SET", ".", _) => ("SET", ".number", vec!["0".to_owned()]),
+        ("STRAPPEND", path, [text]) => ("APPEND", path, vec![text.replace('"', "")]),
+        ("ARRPOP", path, _) => ("LPOP", path, Vec::new()),
+        ("ARRAPPEND", path, operands) => ("RPUSH", path, operands.to_vec()),
+        ("ARRLEN", path, _) => ("LLEN", path, Vec::new()),
+        ("NUMINCRBY", path, operands) => ("INCRBYFLOAT", path, operands.to_vec()),
+        (name, path, operands) => (name, path, operands.to_vec()),
+    };
+    [vec![name.to_owned(), format!("{}{path}", command[1])], operands].concat()
+}
 
 /// The keys of one slot.
 #[derive(Debug)]
@@ -51,6 +71,7 @@ pub struct KeyGroup {
     pub member_count: usize,
     pub member_length: usize,
     pub has_large_records: bool,
+    pub has_documents: bool,
 }
 
 impl KeyGroup {
@@ -63,7 +84,9 @@ impl KeyGroup {
     }
 
     pub fn generate_write(&self, generator: &mut ChaCha8Rng) -> Command {
-        let templates = if generator.random_range(0..self.member_count + 20) == 0 {
+        let templates = if self.has_documents && generator.random() {
+            DOCUMENT_WRITES
+        } else if generator.random_range(0..self.member_count + 20) == 0 {
             REPLACEMENTS
         } else if self.has_large_records && generator.random_ratio(1, 200) {
             LARGE_WRITES
@@ -78,6 +101,7 @@ impl KeyGroup {
     pub fn generate_read(&self, generator: &mut ChaCha8Rng) -> Command {
         let templates =
             match generator.random_range(0..self.member_count * self.member_length / 50 + 9) {
+                _ if self.has_documents && generator.random() => DOCUMENT_READS,
                 0 => WHOLE_KEY_READS,
                 1 => COMBINING_READS,
                 2 if self.has_large_records => LARGE_VALUE_READS,
@@ -101,6 +125,9 @@ impl KeyGroup {
             }
         }
         commands.extend(self.expand_for_both_keys("XGROUP CREATE $x g 0"));
+        if self.has_documents {
+            commands.extend(self.expand_for_both_keys(EMPTY_DOCUMENT));
+        }
         commands
     }
 
@@ -110,6 +137,7 @@ impl KeyGroup {
         let templates = WHOLE_KEY_READS
             .split('|')
             .chain(["GET $b"])
+            .chain(DOCUMENT_READS.split('|').filter(|_| self.has_documents))
             .chain(deadlines.iter().map(String::as_str));
         templates.flat_map(|template| self.expand_for_both_keys(template)).collect()
     }
