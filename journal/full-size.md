@@ -9,6 +9,8 @@ One machine has one disk, one kernel and 125 GB, so it can hold neither 33 GB on
 3. **Scaling.** Does a compute node among 100 serve 80% of what it serves among 6?
 4. **A tenth, again.** The first run missed its targets because successors lacked hot keys: memory truncated their lists, a zone's return dropped a third, and the read limit slowed their loading.
    Those causes were fixed on one machine at a fiftieth of the size. Do the fixes hold with 33 GB on a node and separate disks and links?
+5. **The customer's size, on limited disks.** The first run at 2 TB had unlimited disks, a raised `--max-memory`, no hot copies, and half the rate in a zone's loss. With default settings, do 30 volumes of 3,000 IOPS and 125 MB/s carry the healthy load?
+   Is every slot served within 10 s after a crash, a pause, a slow zone, a lost zone, a second fault and a rolling restart? A tenth cannot answer that: it has no replica sets that overlap, and too few machines to include the slowest.
 
 The machines are virtual, with an idle round trip of 2 ms. Their traffic passes through a tunnel with one thread, their speeds differ by up to a factor of two, and their clocks by tens of milliseconds.
 Every figure is from one run unless stated.
