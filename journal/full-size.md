@@ -10,7 +10,7 @@ One machine has one disk, one kernel and 125 GB, so it can hold neither 33 GB on
 4. **A tenth, again.** The first run missed its targets because successors lacked hot keys: memory truncated their lists, a zone's return dropped a third, and the read limit slowed their loading.
    Those causes were fixed on one machine at a fiftieth of the size. Do the fixes hold with 33 GB on a node and separate disks and links?
 5. **The customer's size, on limited disks.** The first run at 2 TB had unlimited disks, a raised `--max-memory`, no hot copies, and half the rate in a zone's loss. With default settings, do 30 volumes of 3,000 IOPS and 125 MB/s carry the healthy load?
-   Is every slot served within 10 s after a crash, a pause, a slow zone, a lost zone, a second fault and a rolling restart? A tenth cannot answer that: it has no replica sets that overlap, and too few machines to include the slowest.
+   Is every slot served within 10 s after a crash, a pause, a slow zone, a lost zone, a second fault and a rolling restart? A tenth cannot answer that: it has too few machines to include the slowest, and a tenth of the traffic on each leaderboard.
 
 The machines are virtual, with an idle round trip of 2 ms. Their traffic passes through a tunnel with one thread, their speeds differ by up to a factor of two, and their clocks by tens of milliseconds.
 Every figure is from one run unless stated.
@@ -153,3 +153,112 @@ When the second zone returned, its nodes accepted their slots before their own z
 
 No generator saw a wrong answer. A recorder's 10.8M operations through all faults were linearizable, and its longest gap was 5.1 s. Its check still failed, because 542 key groups had no final read:
 one pass over the overloaded node outlasted `--final-read-timeout`, and slots moved away meanwhile. So the last writes to those groups are not verified.
+
+## The customer's size, on limited disks
+
+Commit 4bbb2173, with default settings and the layout of the first 2 TB run; the generators had three cores. `population` ran for 33 minutes at 1.5M operations per second and depth 4, with a timeout of 250 ms. A request is late after 100 ms.
+Eight storage nodes stand for one of the customer's volumes, so each may read 375 times and 15.6 MB per second. That has two consequences:
+
+- **Writes were not limited.** Eight WALs make 12,000 writes per second where one would share them. In a rehearsal, 375 writes per second raised the median write from 8 to about 50 ms.
+- **One node's slots lie on only six to nine small disks.** Even at twice the limits, they have less bandwidth than on three of the customer's volumes. Only a zone's or the cluster's load has the stated total.
+
+**Result.** Nothing was lost or wrong, and slots had a new owner within a second of a crash, a pause or a zone's loss. The customer's disks are saturated without a fault, so the faults ran on twice those.
+A crash and a pause met the promise of 10 s. The slow zone, the second fault, the lost zone and the restart of everything did not, mostly because storage refused the fetches of slots that had just moved.
+
+### Without a fault
+
+| Read limits | Seconds | Reads; MB/s for each volume | Median disk | Read p50/p99; write, ms | Late; failed | Uncopied hot keys |
+|---|---|---|---|---|---|---|
+| None | 40 | 3,540; 153 | | 19/262; 21/312 | 2.8%; 1.0% | Steady at 3.9% |
+| The customer's | 110 | 2,830; 70, in the last 50 s | 98% of its operations | 18/262; 19/262 | 2.1%; 1.1% | From 3.8 to 5.8% |
+| Twice those | 70 | 4,590; 146, with the backlog | 80%, and 64% a minute later | 18/185; 19/262 | 1.8%; 0.4% | From 5.8 to 4.7% |
+
+Fetches are only 600 to 700 of a volume's reads. At the customer's limits the rest read, in MB/s for each volume: compaction 25, updates of hot copies 21, scans 8, successors 8 and confirmations 2.
+Twice the limits is the least that suffices. It leaves no reserve: after the slow zone, the median disk stayed at 79 to 99% until the end.
+
+The disks did not cause most of the failures. **The owners of the three leaderboards did 65 to 85% of the shedding**, and machines with over 25% stolen did 14 to 20%. Each leaderboard gets 25,000 operations per second, a node's whole share.
+Balancing should give such a slot a node to itself, but their owners had a median of 300 other slots. The rule for late nodes passed the leaderboards on instead: 11 nodes owned one at some time.
+
+### Where the time goes
+
+The shares are counted as in the first table. The last six rows are on twice the customer's disks.
+
+| Phase | Limit, and how it is counted | Half; 90%; last | Compute node | Storage node | Why the last were last |
+|---|---|---|---|---|---|
+| Preload, by compute node; unlimited disks | 130 s, as above | 292; 480 s; **not finished after 665** | Computing 38%, sending 13%, stolen 3%, idle 32%. A request waits 47 of its 62 ms for the commit | Computing 49%, sending 10%, disk 6%, stolen 4%, idle 17% | Waiting for commits: 29 storage nodes lagged, and 8 became witnesses. Two of those [filled their disks](#what-broke) |
+| First warming, by node, to 97% of the lists; unlimited disks | 17 s, and a minute until keys are listed | 88; 166; **172 s**, and two nodes over 420 | Computing 33%, sending 17%, stolen 7%, idle 22% | Computing 36%, sending 12%, disk 5%, stolen 4%, idle 32%. Hot copies read 7.7 GB/s, and successors 3.0 | One of the two had 29 to 48% stolen, and the other follows its slots |
+| A read, once sent | 4 ms: two idle round trips | Typical **12 ms**; slowest 1% **93 ms** | Computing 25%, sending 16%, stolen 2%, idle 34%. The confirmation takes 6.4 ms, the queue 0.5 and execution 0.07 | Computing 21%, sending 12%, disk 5%, stolen 3%, idle 46% | More work, on the leaderboards' owners, and slower machines |
+| Crash; pause: slots served again | 0.2 s: the lease | 0.24; 0.24; **0.26 s**, and all at **0.37 s** | Waiting for the lease | | No tail |
+| Silent zone: the same | 0.2 s | 0.32; 0.45; **0.79 s** | The same | | Not investigated |
+| A node and its successor crash: the 274 cold slots have their hot keys | 15 s: the 2.8 GB that were read, on six disks of 31 MB/s | 90% of the keys after about 50 s; under 1% late after **70 s** | One claimant: computing 43%, sending 21%, stolen 16%, idle 5%. It refused 10,000 to 37,000 fetches per second | At 85% of their operations. The load read 34 to 66 MB/s, of 75 to 149 | Waiting for the disks. Fetches took a third to two thirds of their operations, and successors up to 27 MB/s |
+| A zone restarts: its nodes hold 99% of their followed keys | 17 s: 7 GB for each, through a tunnel of 416 MB/s | 356 s; **3 of 20 not after 624** | Computing 26%, sending 17%, stolen 4%, idle 34%. The median node loaded 25 MB/s | At 96% of their operations. Computing 22%, sending 12%, disk 5%, idle 44% | Waiting for the disks. Loads got 1.0 of the 4.7 GB/s that were read; updates of hot copies took 1.7, confirmations 0.5, scans 0.4 and the scrubber 0.25 |
+| Everything restarts: a node refuses under 250 fetches per second | 24 s: one zone's 181 GB of hot copies at 7.5 GB/s | 155; 260 s; **6 of 60 not after 265** | Computing 36%, sending 20%, stolen 11%, idle 15%. All together refused 1.7M fetches per second | At 95% of their operations. Computing 20%, sending 11%, disk 3%, idle 53% | Waiting for the disks. Fetches took 52% of their operations. Hot keys got 1.4 of 6.4 GB/s, confirmations 1.2 and scans 1.0 |
+
+So the takeover is within twice its limit for a node, and four times for a zone. **Warming is 5 to over 20 times its limit. The machines wait for disks whose operations go to other work.**
+
+### The faults
+
+The percentages are those of the late requests. Up to 2% of the other slots' requests were late in the 10 s before each fault, so the gaps and the last column include that noise.
+
+| Fault | The fault's slots | Other slots, in 60 s | Longest gap of a slot: generators; recorder's writes | Recovery; collateral, s |
+|---|---|---|---|---|
+| Crash | Late for 0.5 s | 1.0% | 2.2 s; under 10 | 5.2; 17.5 |
+| Pause of 15 s, of a leaderboard's owner | Late for 0.9 s, and up to 7% at the return | 2.4% | 3.5 s; under 10 | 5.95; 41 |
+| One zone 40 ms slower for 60 s | 15% in the first 10 s, and 1.6% in the last | 3.4% | 9.95 s; **22** | 50; 36 |
+| A node, and 1 s later its successor | 37% in 60 s, and 12% failed | 2.6% | **14.5 s; 54** | Over 60; 43 |
+| Silent zone for 55 s, then killed | 60% in the first second, then 15 to 32%; 10% failed | 7.3% | **15.9 s; 47** | Over 60; 60 |
+| Its restart | All slots: 6 to 15% for 210 s | | 9.5 s; **20** | |
+| Rolling restart | Under 0.4% in most intervals of 15 s, at most 1.6% | 1.2% in 345 s | 5.4 s; under 10 | |
+| Everything killed, and started 3 s later | All slots served 8.8 s after the start. 21% failed after 45 to 60 s, 5% after 2 minutes and 1.5% after 4 | | **47 s; 85** | Over 270 |
+
+The slots of the two full disks are left out of the recorder's gaps. The lost zone did not have the controller leader. Its storage nodes had caught up after 28; 50; 236 s, and it had 90% of its slots after 240 s.
+
+The rolling restart covered 6 of 303 nodes: the controller leader (0.6 s), three storage nodes (7 to 9 s until ready) and two compute nodes. One of those drained in 0.75 s. They had their slots back after 184 and 82 s, and were warm after 175 and 106 s.
+`tercet check-restart` failed each time and was ignored: besides the full disks, it listed handoffs and missing hot keys. At those times, 60 compute nodes would take 1.5 to 3 hours.
+
+After the single crash, the two successors held their new followed keys within 20 and 30 s. The crashed node had its slots back 93 s after its start, and was warm after 184 s.
+
+### What broke
+
+| Find | Evidence |
+|---|---|
+| **Two witnesses of one replica set filled their disks, and never caught up** | In the preload, the owner dropped two replicas for lagging, 12 s apart. Their witness logs grew to 11.0 and 14.6 GB, beside 14 GB of runs on disks of 25 GB. A witness log stays until its last slot has caught up, and after 40 minutes both still had about 25 such slots. The 205 slots got `DISKFULL` repeatedly, once for 255 s. For about a minute reads got `CLUSTERDOWN` too. A restart of one witness took 354 s, in which it read at its limit. Another set's logs reached 10.8 GB, and it recovered |
+| **The slow zone got its slots back after 3.7 s** | All 5,307 had moved within 0.6 s of the decision. The successors lacked 4% of their followed keys, so their fetches quadrupled, and storage refused some at 27 to 31 of the 40. That counts as overload, although only three shed load. The zone then kept 3,800 to 4,600 slots, with commits of 46 ms |
+| **The rule for late nodes uses up its allowance, and moves slots to cold nodes** | The cold start gave 20 nodes a slot limit within 35 s, which is the maximum. After `tercet rebalance` there were 14 again within 5 minutes. Without a fault, 2,548 slots moved in 4 minutes. Eight running nodes then had no slots, four of them with at most 5% stolen, and 15 had over 400 |
+| **It was too slow for nodes that were starved** | Two machines had 42 to 70% stolen for 24 s. They kept 81 and 98% of their slots, and 5 to 7% of all requests were late after 10 s. Why they kept them was not found |
+| **A takeover ignores a slot limit** | A node with 55% stolen had been relieved of all slots. The zone's loss gave it 221, and it kept most for 45 s |
+
+These are all the slots that were unserved for over 10 s. For the generators that means no answer within their timeout, and for the recorder, which uses 256 slots, no acknowledged write.
+
+| When | Slots; longest gap | Cause |
+|---|---|---|
+| No fault | 342; 20 s, and 1; 10.5 s | The two starved machines, and a third. They answered, but too late |
+| No fault | 4; 13 s | The rule for late nodes moved them to a node that lacked their keys, and storage refused its fetches |
+| Slow zone, and a minute later | Three of the recorder's; 22 s | They had moved in the 40 s before. Their replicas were at the read limit, and their owners refused 900 to 14,000 fetches per second |
+| Second fault | 3; 14.5 s, and three of the recorder's; 54 s | The same, on the cold claimants |
+| Lost zone, and its return | 27; 15.9 s, and four of the recorder's; 47 s | The 27 and two of the four were on the starved node, which was also cold. One was on a node that had restarted 110 s before, and one had moved to replicas at the read limit |
+| Restart of everything | 11,570; 47 s, and 251 of the recorder's; 85 s | No owner for 9 to 12 s, and then refused fetches. The recorder still had such gaps after 4 minutes |
+| From the preload on | 205; 255 s | The two full disks |
+
+Five running nodes were taken over. For the first four, two replicas had reported expired leases at that moment, so the controller followed its rule.
+
+| Node | What its machine showed |
+|---|---|
+| In the preload | 16 to 26% stolen while it wrote at full speed. Nothing else stood out |
+| In the cold start | 3 to 6% idle, 12 to 16% stolen, and 200 to 400 TCP retransmissions per second |
+| With 481 slots from late nodes | 47% stolen in that second, and 2,700 retransmissions. It had 45,000 commands per second, and its tunnel used 70% of a core |
+| With 410 slots, 3 s after its predecessor's drain | Its tunnel used 78% of a core, and 1,800 retransmissions followed |
+| As a claimant | Its machine had lost its links to about 20 others, and was replaced |
+
+### Checks
+
+The generators checked 2.83 billion answers, and none was wrong. One recorder's 3.9M operations through all faults were linearizable, and all of its final reads succeeded.
+A second recorder's 3.2M were linearizable too, but the restart of everything interrupted 422 of its final reads. Both checks fail for the gaps above.
+
+A uniform sample of all players then had 2.4M right answers, and 29 for absent keys. All 29 belong to the one part of the preload that had failed with `DISKFULL`, by slot and by command index. No such player had been online.
+
+The kernel killed no process, and none exited by itself. Peak resident memory was 10.2 GiB of 16 on a compute node, 0.9 GiB on a storage node and 44 MiB on a controller.
+
+**Interventions and mistakes.** Moves were frozen for the preload, and `tercet rebalance` ran once before the measurements. One full storage node was restarted twice, and had files moved to a second disk three times. It and the set's complete replica had no read limit from the second fault on, and the other full node none from the restart of everything.
+That set has 1.25% of the slots, and is in every figure. The preload retried into the full disks, which cost three minutes. Each measured run opened its connections during the last 4 s of the one before, which made up to 2% of those requests late.
+The faults followed each other before the successors were fully warm. A zone's loss without warm successors, the loss of a storage node, stalled disks and a 2 GB log tail were not run.
