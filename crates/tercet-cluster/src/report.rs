@@ -114,8 +114,8 @@ pub struct ComputeReport {
     pub min_quorum_round_trip: Duration,
     /// See [`crate::RoundTripWindow::get_cross_zone_delay`].
     pub cross_zone_delay: Duration,
-    /// Requests have been queued on every event loop throughout the last half second, or storage
-    /// has refused fetches since the last report. Either way the node cannot serve more cold slots.
+    /// Requests have been queued on every event loop throughout the last half second, or
+    /// [`are_fetches_overloaded`]. Either way the node cannot serve more cold slots.
     pub is_saturated: bool,
     /// The mean time from append to commit since the last report, if there were writes.
     pub commit_latency: Option<Duration>,
@@ -160,6 +160,13 @@ pub struct ComputeReport {
     pub busiest_slot_time_percent: u8,
 }
 
+/// Whether storage refuses a fetch for over a twentieth of a node's operations. Fewer refusals follow
+/// any large move, and cost less than leaving the slots in a slow zone.
+pub fn are_fetches_overloaded(refusals_per_second: f64, slots: &[SlotLoad]) -> bool {
+    let rates = slots.iter().map(|load| f64::from(load.operations_per_second));
+    20.0 * refusals_per_second > rates.sum()
+}
+
 impl ComputeReport {
     /// Omits the statistics of slots and keys, so that the report fits one packet.
     pub fn remove_details(&mut self) {
@@ -171,5 +178,19 @@ impl ComputeReport {
 
     pub fn get_quorum_round_trip(&self) -> Option<Duration> {
         find_quorum_round_trip(&self.zone_round_trips)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_frequent_refusals_of_fetches_are_an_overload() {
+        let slots =
+            [0, 1].map(|slot| SlotLoad { slot, operations_per_second: 15_000, memory_bytes: 1 });
+        let results = [0.0, 1.0, 1000.0, 2000.0].map(|rate| are_fetches_overloaded(rate, &slots));
+        assert_eq!(results, [false, false, false, true]);
+        assert_eq!([0.0, 1.0].map(|rate| are_fetches_overloaded(rate, &[])), [false, true]);
     }
 }

@@ -94,6 +94,12 @@ impl Reporter {
 
             latencies.iter().for_each(|latency| commit_duration.observe(latency.as_secs_f64()));
             let load_status = self.residency.get_status();
+            let refused_count = self.residency.get_refused_fetch_count() - refused_count;
+            let is_saturated = self.loop_load.load().is_saturated
+                || tercet_cluster::are_fetches_overloaded(
+                    refused_count as f64 / elapsed.as_secs_f64(),
+                    &slots,
+                );
             let [hot_keys, large_keys] = self.slots.get_key_rankings();
             self.controller.send_compute_report(ComputeReport {
                 hot_keys,
@@ -125,8 +131,7 @@ impl Reporter {
                     Duration::from_nanos(max_duration_ns),
                     elapsed,
                 ),
-                is_saturated: self.loop_load.load().is_saturated
-                    || self.residency.get_refused_fetch_count() > refused_count,
+                is_saturated,
                 commit_latency: compute_mean(&latencies),
                 commit_latency_p99: latencies.get(latencies.len() * 99 / 100).copied(),
                 is_clock_skewed: self.replicator.is_clock_skewed(),
