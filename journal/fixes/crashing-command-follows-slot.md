@@ -10,3 +10,5 @@
 - **Limits:** a client that keeps sending the command crashes one node after each quarantine, in the end once an hour. No slot is named for a segmentation fault, a kill by the kernel, a crash in a script between its commands, or one while a value is loaded or a followed record is applied.
 - **Tests:** `key_that_aborts_its_owner_leaves_the_other_slots_served`, `each_quarantine_of_a_slot_is_longer_until_it_is_forgotten`.
 - **Cost:** one atomic load and a few thread-local stores for each command, and a key's hash for a replica read. Not measured. A crash takes one controller commit longer. It needs cluster version 7.
+- **Gaps that a second test found:** an offload thread did not get the flag, so an expensive command still executed; the test now sends one. And SIGABRT from another process could name an innocent slot, so the
+  handler checks the sender.

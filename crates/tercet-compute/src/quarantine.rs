@@ -4,7 +4,7 @@
 //! Its handler holds that thread, and so its slot's lock, while the main thread reports the slot.
 
 use std::cell::Cell;
-use std::ffi::c_int;
+use std::ffi::{c_int, c_void};
 use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::sync::OnceLock;
@@ -72,12 +72,21 @@ pub(crate) fn spawn_tasks(controller: ControllerClient) -> io::Result<()> {
     tokio::spawn(report_abort(controller.clone(), reporter_stream.try_into()?));
     tokio::spawn(follow_quarantines(controller));
     // SAFETY: the handler uses only constant thread-local storage and async-signal-safe system calls.
-    let old_handler = unsafe { libc::signal(libc::SIGABRT, handle_abort as *const () as usize) };
-    if old_handler == libc::SIG_ERR { Err(io::Error::last_os_error()) } else { Ok(()) }
+    // Zero is a valid value of each field.
+    let result = unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        action.sa_sigaction = handle_abort as *const () as usize;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_RESTART;
+        libc::sigaction(libc::SIGABRT, &action, std::ptr::null_mut())
+    };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-extern "C" fn handle_abort(signal: c_int) {
-    if let Some((slot, mut stream)) = CURRENT_SLOT.get().zip(ABORT_STREAM.get()) {
+extern "C" fn handle_abort(signal: c_int, info: *const libc::siginfo_t, _context: *mut c_void) {
+    // SAFETY: the kernel passes a valid `info`, and SIGABRT always has a sender.
+    let is_own_signal = unsafe { (*info).si_pid() == libc::getpid() };
+    let slot = CURRENT_SLOT.get().filter(|_| is_own_signal);
+    if let Some((slot, mut stream)) = slot.zip(ABORT_STREAM.get()) {
         _ = stream.write_all(&slot.to_be_bytes()).and_then(|()| stream.read(&mut [0]));
     }
     // SAFETY: both calls are async-signal-safe. The signal ends the process when the handler returns.

@@ -140,7 +140,7 @@ impl Execution {
         let slot_state = (self.locked_slot.take(), self.now_ms, self.uses_committed_view);
         let client_state =
             (self.writer, self.is_no_touch, self.has_valkey_json_replies, self.max_reply_bytes);
-        let command_state = (self.spare_bytes, self.is_retry);
+        let command_state = (self.spare_bytes, self.is_retry, self.is_quarantined);
         let changes = (take(&mut self.effects), self.flags, take(&mut self.missed_keys));
         let results = (self.events.take(), take(&mut self.messages), take(&mut self.key_counts));
         let failure = (self.is_rolled_back, self.internal_error.take());
@@ -157,7 +157,7 @@ impl Execution {
                 target.has_valkey_json_replies,
                 target.max_reply_bytes,
             ) = client_state;
-            (target.spare_bytes, target.is_retry) = command_state;
+            (target.spare_bytes, target.is_retry, target.is_quarantined) = command_state;
             (target.effects, target.flags, target.missed_keys) = changes;
             (target.events, target.messages, target.key_counts) = results;
         }

@@ -17,6 +17,10 @@ fn key_that_aborts_its_owner_leaves_the_other_slots_served() {
     for key in keys.iter().map(String::as_str).chain(["{crash}:other"]) {
         client.call_until_success(["SET", key, key]);
     }
+    let element = "x".repeat(1000);
+    client.call_until_success(Vec::from_iter(
+        ["RPUSH", "{crash}:list"].into_iter().chain([element.as_str(); 900]),
+    ));
     let count_running_nodes = || {
         let nodes = cluster.find_nodes(Role::Compute).into_iter();
         nodes.filter(|&node| cluster.node(node).is_running()).count()
@@ -28,6 +32,14 @@ fn key_that_aborts_its_owner_leaves_the_other_slots_served() {
         let reply = client.try_call(["GET", ABORTING_KEY]).ok()?;
         reply.as_error()?.starts_with("QUARANTINED").then_some(())
     });
+    // This one executes on an offload thread, once its key is in memory.
+    for _ in 0..2 {
+        let reply = client.call(["SORT_RO", "{crash}:list", "ALPHA", "LIMIT", "0", "1"]);
+        assert!(
+            reply.as_error().is_some_and(|error| error.starts_with("QUARANTINED")),
+            "{reply:?}"
+        );
+    }
     let status = wait_for_status(&cluster, "a controller leads", |_| true);
     let mut lines = status.problems.iter().chain(&status.activities);
     let expected = format!("crashed a compute node: {slot}.");
