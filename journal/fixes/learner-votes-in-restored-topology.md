@@ -11,4 +11,6 @@
 - **Limit:** a node that was down for the whole time in which the slot left it has no evidence. [The controllers detect that loss](copied-controller-file.md) only if one's file was copied to the others.
 - **Tests:** `learner_does_not_outvote_a_write_in_a_restored_topology` (a lagging retained replica, and up to two restarts), `former_member_with_a_copy_votes_only_if_the_topology_shows_its_return`,
   `topology_has_the_epoch_of_each_copy_until_its_slots_leave`.
-- **Cost:** one key in the topology, with under 10 bytes for each copied range, which the previous release ignores. If a leader of that release started the copy, a returning member is stale until its owner has verified it.
+- **Cost:** one key in the topology, with under 10 bytes for each copied range, which the previous release ignores.
+- **Upgrade:** a leader of that release records nothing. Treating that as a restored topology kept slots unserved while a zone was down, so a missing entry counts only from cluster version 7.
+  The loss remains possible in a topology from before that. A copy that such a leader started, and that switches after the finalization, is stale until its owner has verified it.

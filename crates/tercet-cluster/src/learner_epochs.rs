@@ -8,10 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tercet_log::{Epoch, NodeId, Slot, SlotRange};
+use tercet_wire::ClusterVersion;
 
 use crate::Topology;
 
 pub(crate) const LEARNER_EPOCHS_KEY: &str = "cluster/learner-epochs";
+const LEARNER_EPOCHS_VERSION: ClusterVersion = ClusterVersion(7);
 
 type LearnerEpochs = BTreeMap<NodeId, Vec<(SlotRange, Epoch)>>;
 
@@ -19,6 +21,11 @@ impl Topology {
     fn read_learner_epochs(&self) -> LearnerEpochs {
         let entry = self.metadata.get(LEARNER_EPOCHS_KEY);
         entry.and_then(|entry| tercet_wire::decode_message(&entry.value).ok()).unwrap_or_default()
+    }
+
+    /// A leader of the previous release records none.
+    pub fn has_all_learner_epochs(&self) -> bool {
+        self.get_cluster_version() >= LEARNER_EPOCHS_VERSION
     }
 
     /// In slot order, the highest assigned epoch at the last start of a copy to `node`.

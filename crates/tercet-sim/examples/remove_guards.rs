@@ -74,7 +74,7 @@ const MUTATIONS: &[Mutation] = &[
         name: "record of a former member's return",
         scenario: None,
         path: "tercet-log/src/replica/hosting.rs",
-        original: "was_learner && is_return_recorded",
+        original: "was_learner && (is_return_recorded || is_return_assumed)",
         replacement: "was_learner",
     },
     Mutation {

@@ -155,10 +155,13 @@ impl Replica {
                     || (!self.has_topology && state.has_learner_copy(hosting.epoch));
                 let is_return_recorded =
                     has_recorded_return(&self.learner_epochs, slot, &state.log);
+                let is_return_assumed = !is_return_recorded && !self.has_all_learner_epochs;
+                // A mark proves the copy, but not a switch. So claims ask each peer that is not down.
+                self.has_matching_mark &= !(is_return_assumed && was_learner && !self.has_topology);
                 if !self.has_topology && self.boots.is_stale(slot) {
                     state.trust = Trust::Stale;
                 } else if state.is_promise_revoked()
-                    && !(was_learner && is_return_recorded)
+                    && !(was_learner && (is_return_recorded || is_return_assumed))
                     && (self.has_topology || !self.accepts_data_loss)
                 {
                     // The controllers may have lost the node's departure.
@@ -244,8 +247,9 @@ impl Replica {
     }
 
     /// `ranges`, in slot order, have the epoch in which the controllers last made this node their learner.
-    pub fn set_learner_epochs(&mut self, ranges: Vec<(SlotRange, Epoch)>) {
-        self.learner_epochs = ranges;
+    /// Without `is_complete`, a leader may have omitted some.
+    pub fn set_learner_epochs(&mut self, ranges: Vec<(SlotRange, Epoch)>, is_complete: bool) {
+        (self.learner_epochs, self.has_all_learner_epochs) = (ranges, is_complete);
     }
 
     /// `nodes` are those whose disks have been replaced by empty ones.

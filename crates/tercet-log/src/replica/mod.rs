@@ -128,6 +128,7 @@ pub struct Replica {
     unclaimed_ranges: Vec<SlotRange>,
     /// See [`Self::set_learner_epochs`].
     learner_epochs: Vec<(SlotRange, Epoch)>,
+    has_all_learner_epochs: bool,
     has_postponed_removal: bool,
     is_disk_current: bool,
     accepts_data_loss: bool,
@@ -176,6 +177,7 @@ impl Replica {
             lost_nodes: Vec::new(),
             unclaimed_ranges: Vec::new(),
             learner_epochs: Vec::new(),
+            has_all_learner_epochs: true,
             has_postponed_removal: false,
             is_disk_current: false,
             accepts_data_loss: false,

@@ -236,7 +236,7 @@ impl<F: FileSystem> StorageNode<F> {
         let unclaimed =
             topology.slots.ranges().iter().filter(|(_, placement)| !placement.is_claimed());
         replica.set_unclaimed_ranges(unclaimed.map(|&(range, _)| range).collect());
-        replica.set_learner_epochs(learner_epochs);
+        replica.set_learner_epochs(learner_epochs, topology.has_all_learner_epochs());
         replica.set_lost_nodes(lost_nodes.map(|(&id, _)| id).collect());
         replica.handle_topology(&hostings, down_nodes, now);
     }

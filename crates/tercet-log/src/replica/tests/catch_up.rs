@@ -479,3 +479,14 @@ fn former_member_with_a_copy_votes_only_if_the_topology_shows_its_return() {
         }
     }
 }
+
+#[test]
+fn former_member_with_a_copy_votes_without_a_record_before_the_upgrade_is_finalized() {
+    let mut harness = build_returning_learner();
+    (harness.learner_epochs, harness.has_all_learner_epochs) = (Vec::new(), false);
+    restart_as_member(&mut harness);
+    let claimant = harness.connect(&[(3, 1)]);
+    assert_eq!(harness.request_promise(claimant).trust, Trust::Unverified);
+    harness.publish_topology(&PEERS[..1]);
+    assert_eq!(harness.request_promise(claimant).trust, Trust::Verified);
+}

@@ -71,6 +71,7 @@ struct Harness {
     wal_position: u64,
     hosting: Hosting,
     learner_epochs: Vec<(SlotRange, Epoch)>,
+    has_all_learner_epochs: bool,
     connection_count: u64,
     now: Time,
 }
@@ -93,6 +94,7 @@ impl Harness {
                 incarnation: Incarnation(0),
             },
             learner_epochs: Vec::new(),
+            has_all_learner_epochs: true,
             connection_count: 0,
             now: Time(0),
         };
@@ -117,7 +119,7 @@ impl Harness {
 
     fn publish_topology(&mut self, down_nodes: &[NodeId]) {
         let hostings = std::slice::from_ref(&self.hosting);
-        self.replica.set_learner_epochs(self.learner_epochs.clone());
+        self.replica.set_learner_epochs(self.learner_epochs.clone(), self.has_all_learner_epochs);
         self.replica.handle_topology(hostings, down_nodes.to_vec(), self.now);
     }
 
