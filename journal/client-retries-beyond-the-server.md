@@ -26,3 +26,15 @@ On Valkey 9.1, redis-rs's pipelines with BLPOP had 22 duplicates in 12 planned f
   would get an error in each move instead of MOVED. A part that ends inside a request is covered already.
 - **Delaying a message until the refused write is repeated.** After MOVED, the retry goes to another node, or is never sent. Any limit on the delay publishes the
   message early, and without one it blocks the shared connection.
+
+## Further attempts on gaps in a pipeline
+
+Model-run in the seeded test. Cells are failing runs of 500, with gaps of up to 220 ms, as after one lost packet.
+
+| Attempt | go-redis | redis-py | rueidis | redis-rs, in moves and stops | Verdict |
+|---|---|---|---|---|---|
+| Unchanged | 46 | 14 | 20 | 32 | |
+| A pipeline ends after 250 ms instead of 50 | 0 | 0 | 10 | 14 | Undone. It only moves the limit, and half of the failures on shared connections remain. Each TRYAGAIN would hold a pooled connection five times as long, and leave 50 ms of the recommended timeout of go-redis |
+| Any refused write is reported like a [redirected one](overtaken-writes.md) | 46 | 13 | 20 | | Undone. Most failures are reads, or the repeats of go-redis. It also cannot help ioredis after a stall of seconds, which outlasts the report |
+| redis-rs is forwarded until it uses another slot, also by a stopping node | | | | 5 | Undone. A client with one slot is then never redirected: its blocking commands fail for good, and its node needs 35 s to stop |
+| redis-rs is forwarded again after its first error, and redirected after the second | | | | 32 | Kept, since it closes the gap behind a refused request at no cost. The stopping node remains |

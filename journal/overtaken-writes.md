@@ -42,11 +42,14 @@ A write's MOVED takes one more round trip between two nodes. For a minute after 
 - Unknown libraries and node-redis 4 got reports too. They repeat a whole pipeline, including an executed write that had changed nothing, and that one seemed to have overtaken the rest.
 - A retry that a retry window had refused left its report pending, so that an equal write failed later. Any final error now ends it.
 - A tunnel's age was first counted to its arrival. Two writes of node-redis were then still reordered in 24 moves, presumably because the owner had stalled. The age now counts from the owner's previous message.
+- A slot that left and returned within 150 ms failed a write behind one that its caller had awaited. A node now forgets its writes when it gets the slot again.
+- After a third redirect, only the order on the last connection was known. A report now also has the position of the write's first redirect.
 
 ## What remains
 
 - **Equal writes.** 1,000 `INCR` of a divided pipeline can still get their replies out of order. The stored value is right, and nothing tells the retries from new calls.
 - **A pipeline of redis-py with one command on each side.** It equals two threads with one command each, which would fail on every busy key.
-- **Reads, and writes to different keys.**
+- **Reads, and writes to different keys.** The report of a read would have to precede every MOVED, and a write's keys are all that the owner compares.
+- **An error in two drains in a row,** in 5 of 10,000 seeded runs. ioredis opens a connection by its old map while the new one is [held](fixes/map-omits-redirect-target.md), drops it, and scatters its commands.
 
 The tests are in `client_sessions/overtaken_writes.rs`, and in the seeded test those that leave out `RedirectReports` or `ForwardingAge`.

@@ -12,5 +12,6 @@
   reply delayed the TCP acknowledgement that its next segment waits for by 40 ms, of a gap of 50. A node that awaits a pipeline's end now acknowledges at once.
   That delay was reproduced, but the one reordering was not traced. With a request every 5 ms, the longest in 12 moves
   took 330 to 690 ms afterwards, and 290 to 540 ms before, in two runs each on a loaded machine.
-- **Tests.** `pipeline_end::fred_gets_the_redirects_of_a_pipeline_together`, `withheld_reply_does_not_delay_the_next_segment_of_a_client_with_nagles_algorithm`.
+- **Third cause,** found by the seeded test: a MOVED that replaced the pending reply of a read in a takeover was not withheld. Such a read now gets UNKNOWNOUTCOME.
+- **Tests.** `fred_gets_no_redirect_that_cannot_be_withheld`, `pipeline_end::fred_gets_the_redirects_of_a_pipeline_together`, `withheld_reply_does_not_delay_the_next_segment_of_a_client_with_nagles_algorithm`.
   In `pipelines`, a write of fred that is still overtaken now [gets an error](../overtaken-writes.md).

@@ -9,6 +9,9 @@
 - **Regression.** Where callers share a connection, the error reached other callers. redis-rs repeated 116 writes in 4 drains, and ioredis
   reordered scripts on healthy slots. So the rule now covers only libraries that do not share, and a PUBLISH directly behind the write
   from an unnamed client. For ioredis even that failed other callers' pipelines. On a shared connection, a node cannot tell whose message it is.
+- **Second fix.** On a shared connection, a PUBLISH that is read together with the refused write, and directly follows it, gets an error that no library retries.
+  If it is another caller's, that caller has the error. One behind any other request is still published: failing those would fail every publisher of a busy connection in each move.
+  Test: `refused_write_is_not_announced_on_a_shared_connection`.
 - **Cost.** Such a message takes one retry, and a barrier of 50 to 150 ms on its connection.
   If the writes are redirected to several nodes, the message follows only the last.
 - **Tests.** `message_order::redirected_write_is_not_announced`, `each_kind_of_message_gets_the_refusal_of_each_kind_of_write`,

@@ -1,6 +1,6 @@
 # Faults of older redis-py, Predis and Celery
 
-All were found by independent testing of clients (model-run), and none is fixed. Their tests are expected to fail.
+All were found by independent testing of clients (model-run), and only the first is [fixed](empty-reply-is-repeated.md). The other tests are expected to fail.
 
 | Fault | Cause | Test |
 |---|---|---|

@@ -12,7 +12,8 @@
   the write, so no value is right for both. If a write of its key precedes the next identical read, that read now gets UNKNOWNOUTCOME. With the library, 6 wrong
   replies became 6 errors, and clients that await their reads had none.
 - **Not fixed.** If the application sends the same read again before the retry, that one is taken for it. Failing every such read behind a write would also
-  fail each sequential client that reads, writes and reads. A retry after over 1 s is missed too, and so is one that `scaleReads` sends to another connection.
-  A longer wait would stall each write behind a read that is never repeated. `late_retry_of_a_read_sees_no_later_write` is expected to fail.
+  fail each sequential client that reads, writes and reads. A retry that `scaleReads` sends to an existing connection is missed too, but such reads have no order anyway.
+- **A retry after over 1 s** saw the write, and a longer wait would stall each write behind a read that is never repeated. For a minute, that read now gets UNKNOWNOUTCOME once on a new connection
+  of its host. Test: `late_retry_of_a_read_sees_no_later_write`.
 - **So version 5 now gets no such redirect**, and the code for its UNKNOWNOUTCOME is deleted.
 - **Tests.** `map_reload::write_in_flight_waits_for_the_retry_of_a_read_on_a_new_connection`, `read_of_ioredis_5_is_not_redirected_to_the_same_node`.

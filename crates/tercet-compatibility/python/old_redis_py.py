@@ -39,7 +39,9 @@ async def has_pipeline_fault(pid: int, port: int) -> bool:
         stop_process(pid)
         asyncio.get_running_loop().call_later(3, os.kill, pid, signal.SIGKILL)
         pipeline = client.pipeline().hset("b", "gold", 10).hincrby("b", "gold", 5).get("a")
-        await pipeline.execute()
+        # The library's retry of HSET is refused.
+        with contextlib.suppress(redis.ResponseError):
+            await pipeline.execute()
         return int(await client.hget("b", "gold")) == 10
 
 

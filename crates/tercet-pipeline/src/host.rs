@@ -47,6 +47,8 @@ pub trait Host {
     fn find_release_time(&self, slot: Slot, now: Time) -> Option<Time>;
     /// The MOVED for a slot that another node serves.
     fn find_redirect(&self, slot: Slot) -> Option<Refusal>;
+    /// The result of [`HostRedirects::try_record`](crate::HostRedirects::try_record) for the client's host.
+    fn try_record_redirect(&self, slot: Slot, now: Time) -> bool;
     /// A MOVED that names this node.
     fn make_self_redirect(&self, slot: Slot) -> Refusal;
     /// If the map is stale, a MOVED to a node of another zone.

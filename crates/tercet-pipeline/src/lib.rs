@@ -38,9 +38,7 @@ pub use self::profile::*;
 pub(crate) use self::refusal::RefusalContext;
 pub use self::refusal::{RefusedRequest, RequestHistory};
 pub use self::reload::*;
-pub use self::repeats::{
-    ClaimedRequests, LoneMulti, MAX_REPLY_DELAY, RequestHasher, SlotDoubts, UndeliveredWrites,
-};
+pub use self::repeats::*;
 pub use self::replay::{ConnectionLoss, ReplayRule};
 pub use self::replica::*;
 pub use self::retry_window::{

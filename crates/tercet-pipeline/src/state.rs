@@ -10,6 +10,7 @@ use tercet_log::{Slot, Time};
 use crate::ClientProfile;
 use crate::order::{ExecutedWrites, MAX_SEGMENT_GAP, Refusals};
 use crate::overtaking::OvertakingState;
+use crate::refusal::make_unretried_error;
 use crate::replay::Replay;
 use crate::retry_window::{LATE_WRITE_HOLD_DURATION, RetryWindow, SCATTER_REPORT_TIMEOUT};
 use crate::route::{HANDOFF_HOLD_DURATION, HandoffHolds, RouteState};
@@ -51,6 +52,8 @@ pub struct PipelineState {
     pub(crate) may_be_overtaken: bool,
     /// The time of the latest input.
     pub(crate) arrival: Time,
+    /// That time when a write was last refused.
+    refused_write_arrival: Time,
     handoff_holds: HandoffHolds,
     pub(crate) replay: Replay,
     pub(crate) overtaking: OvertakingState,
@@ -73,6 +76,7 @@ impl PipelineState {
             follows_watch: false,
             may_be_overtaken: false,
             arrival: connection_time,
+            refused_write_arrival: Time(0),
             handoff_holds: HandoffHolds::default(),
             replay: Replay::default(),
             overtaking: OvertakingState::default(),
@@ -168,11 +172,19 @@ impl PipelineState {
             })?;
         }
         // The request may be another caller's, whose writes a retry could repeat or reorder.
+        let is_message = matches!(spec.handler, Handler::Server(ServerCommand::Publish));
         let is_same_caller = match host.get_profile().callers {
             Callers::One => true,
             // A wrong guess refuses no write.
-            Callers::PresumablyOne => {
-                matches!(spec.handler, Handler::Server(ServerCommand::Publish))
+            Callers::PresumablyOne => is_message,
+            // A retryable error could make the library repeat another caller's pipeline.
+            Callers::Several
+                if is_message
+                    && self.refusals.has_refused_write()
+                    && self.arrival == self.refused_write_arrival
+                    && !host.get_connection_state().is_in_transaction =>
+            {
+                return Err(make_unretried_error("the write just before this message was refused"));
             }
             Callers::Several => false,
         };
@@ -328,6 +340,7 @@ impl PipelineState {
                 self.refuse(host, scope, cause, now);
                 if may_write {
                     self.refusals.record_refused_write(cause);
+                    self.refused_write_arrival = self.arrival;
                 }
             }
             Outcome::Unknown => self.record_unknown_outcome(),

@@ -203,22 +203,24 @@ fn bullmq_worker_recovers_from_a_timeout_at_its_start() {
     );
 }
 
-fn check_redis_py_6(scenario: &str, symptom: &str) {
+fn has_redis_py_6_fault(scenario: &str) -> bool {
     let cluster = Cluster::start();
     let [failed, healthy] = ["a", "b"].map(|key| cluster.node(cluster.find_owner(key)));
     let port = healthy.address.rsplit(':').next().unwrap();
     let mut command = build_script_command("python/old_redis_py.py");
     let output = crate::run_program(command.args([scenario, &failed.pid.to_string(), port]));
-    let has_fault = output.contains("fault: True");
-    tercet_testkit::expect_known_failure(if has_fault { Err(symptom.into()) } else { Ok(()) });
+    output.contains("fault: True")
 }
 
 #[test]
 fn asyncio_pipeline_of_redis_py_6_repeats_no_write_on_a_healthy_node() {
-    check_redis_py_6("pipeline", "a repeated HSET overwrote an acknowledged HINCRBY");
+    assert!(!has_redis_py_6_fault("pipeline"), "a repeated HSET overwrote an acknowledged HINCRBY");
 }
 
 #[test]
 fn transactions_of_redis_py_6_recover_from_a_crash() {
-    check_redis_py_6("transaction", "a transaction for a healthy slot raised AttributeError");
+    tercet_testkit::expect_known_failure(match has_redis_py_6_fault("transaction") {
+        true => Err("a transaction for a healthy slot raised AttributeError".into()),
+        false => Ok(()),
+    });
 }

@@ -45,6 +45,7 @@ impl RecentWrites {
     /// Call before a slot of another process is served.
     pub fn handle_move(&self, slot: Slot) {
         self.extend_recording(slot, read_time() + DURATION_AFTER_MOVE);
+        self.slots[usize::from(slot)].lock().handle_move();
     }
 
     pub fn add_report(&self, report: RedirectReport, now: Time) {

@@ -6,7 +6,7 @@ use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::Mutex;
 use tercet_log::message::RequestDigest;
 use tercet_log::{NodeId, SLOT_COUNT, Slot, Time};
-use tercet_pipeline::{IntermediarySlots, LoneMulti};
+use tercet_pipeline::{ClosedWrites, HostRedirects, IntermediarySlots, LoneMulti};
 use tokio::sync::{Notify, watch};
 
 use crate::node::ReportQueues;
@@ -22,6 +22,10 @@ pub(crate) struct RetryNotices {
     pub lone_multi: AtomicCell<LoneMulti>,
     /// When this node last told the others of one, and once that has ended, whether one of them has failed.
     pub lone_multi_report: Mutex<Option<(Time, Option<bool>)>>,
+    pub closed_writes: Mutex<ClosedWrites>,
+    /// After this time a write need not look at those.
+    pub closed_writes_deadline: AtomicCell<Time>,
+    pub host_redirects: Mutex<HostRedirects>,
     pub report_queues: ReportQueues,
     pub has_exited: watch::Sender<bool>,
 }

@@ -111,6 +111,9 @@ impl Batch {
             });
         }
         state.client.activity.last_command.set(spec.index as u64 + 1);
+        if let Some(connection) = &mut state.redirected {
+            connection.admit_request()?;
+        }
         if state.client.get_profile().needs_held_redirects()
             && state.must_hold_redirect(spec, arguments, later_input, self.arrival.monotonic)
         {

@@ -121,6 +121,11 @@ impl Host for SessionHost<'_> {
         self.node.find_move(slot)
     }
 
+    fn try_record_redirect(&self, slot: Slot, now: Time) -> bool {
+        let redirects = &self.node.ownership.recoveries.notices.host_redirects;
+        redirects.lock().try_record(self.client.endpoints.remote.ip(), slot, now)
+    }
+
     fn make_self_redirect(&self, slot: Slot) -> Refusal {
         make_self_redirect(self.node, slot)
     }

@@ -127,6 +127,7 @@ impl Batch {
         if request.is_some_and(|request| {
             node.ownership.doubts.refuses_write(request, false, self.arrival.monotonic)
                 || state.is_write_overdue(self.arrival.monotonic)
+                || state.repeats_empty_reply(request, self.now.monotonic)
         }) || (is_inline_write
             && !state.try_order_write(slot, spec, arguments, self.now.monotonic))
         {
@@ -153,6 +154,7 @@ impl Batch {
         state.track_keys(&mut execution, spec, arguments);
         let duration = self.end_command();
         let encoded = &reply.buffer[offset..];
+        request.inspect(|&request| state.record_write_reply(request, encoded, self.now.monotonic));
         state.record_call(Some(slot), (spec, arguments), encoded, duration, Origin::Client);
         let (result, locked) = execution.finish_retaining_lock();
         self.retained_slot = locked.filter(|locked| !locked.is_shared());

@@ -10,6 +10,7 @@ mod blocking;
 mod delegation;
 mod disconnection;
 mod dispatch;
+mod empty_replies;
 mod forward;
 mod forwarded_pipeline;
 mod forwarded_scripts;
@@ -661,6 +662,7 @@ impl Session {
         };
         state.release_publication(&mut self.replies);
         state.end_self_redirects();
+        state.abandon_empty_replies();
         state.release_registrations().await;
         self.worker.node.clients.unregister(self.client.id);
         self.worker.recycle_buffer(std::mem::take(&mut self.input));

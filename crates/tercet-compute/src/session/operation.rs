@@ -80,6 +80,7 @@ pub(super) fn start(
             state.write_rejection(Some(spec), &error, writer);
             None
         });
+        state.record_operation_reply(&command, &reply);
         if matches!(spec.handler, Handler::Server(ServerCommand::Scan)) {
             state.pipeline.record_scan(read_time());
         }
@@ -105,6 +106,7 @@ async fn run_command(
     let spec = command.spec;
     let access = Access::from_command(spec);
     let checked_generation = state.metadata.generation;
+    state.check_empty_reply(command)?;
     if state.node.pause.is_active(now.monotonic, true) {
         Box::pin(state.wait_until_unpaused(command)).await?;
         state.refresh_metadata();

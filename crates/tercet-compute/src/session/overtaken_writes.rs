@@ -150,7 +150,12 @@ impl SessionState {
             client.report_ticket.lock().get_or_insert_with(create_ticket).clone()
         };
         for &request in requests {
-            let report = self.pipeline.make_redirect_report(request, connection_id, now);
+            let mut report = self.pipeline.make_redirect_report(request, connection_id, now);
+            if let Some(writes) =
+                self.node.ownership.recoveries.recent_writes.lock_slot(request.slot, now)
+            {
+                writes.add_first_position(&mut report, now);
+            }
             self.node.send_redirect_report((host, *port), report, get_ticket);
         }
     }

@@ -129,6 +129,11 @@ impl Session {
         if self.replies.order.has_failures()
             && let Some(state) = &mut self.state
         {
+            if self.replies.order.has_repeated_failure(self.client.get_profile()) {
+                let requests =
+                    self.client.undelivered_writes.lock().take_doubts(false, false, read_time());
+                state.node.ownership.doubts.add_writes(&requests);
+            }
             let (pipeline, host) = state.borrow_pipeline();
             pipeline.handle_failed_replies(&host, &mut self.replies.order, read_time());
         }

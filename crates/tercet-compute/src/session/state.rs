@@ -10,8 +10,8 @@ use tercet_commands::{
 };
 use tercet_log::{NodeId, Slot, Time};
 use tercet_pipeline::{
-    Outcome, PipelineState, RedirectLoop, RedirectedConnection, RefusedWatches, SlotScope,
-    WatchHistory,
+    EmptyReplies, Outcome, PipelineState, RedirectLoop, RedirectedConnection, RefusedWatches,
+    SlotScope, WatchHistory,
 };
 use tercet_resp::Protocol;
 
@@ -118,6 +118,7 @@ pub(crate) struct SessionState<W = &'static Worker> {
     /// Set around a self-redirect of this connection, or of one that it may replace.
     pub(super) redirected: Option<Box<RedirectedConnection>>,
     pub(super) redirect_loop: RedirectLoop,
+    pub(super) empty_replies: EmptyReplies,
 }
 
 impl SessionState {
@@ -173,6 +174,7 @@ impl SessionState {
             reroute: Reroute::default(),
             redirected: None,
             redirect_loop: RedirectLoop::default(),
+            empty_replies: EmptyReplies::default(),
         }
     }
 

@@ -23,6 +23,9 @@ enum Phase {
     Unforwardable,
     /// A request has had the error, which the rest of its pipeline gets too.
     Refused,
+    /// A gap has followed that error. The rest of the pipeline is forwarded, but a request that cannot be
+    /// is taken for the application's next attempt, and redirected.
+    Resumed,
     /// The connection is being closed to end the client's pipeline.
     Closed,
 }
@@ -44,6 +47,9 @@ pub struct ExecutedWrites {
     slot: Option<Slot>,
     /// The client has sent the current request without awaiting that write's reply.
     is_pipelined: bool,
+    /// The connection has been [`Phase::Resumed`] since its last write for another slot. After a second
+    /// error it is not, or a client whose pipelines all end in a blocking command would never be redirected.
+    has_resumed: bool,
     /// When a request was last forwarded behind a write, unless that is long ago.
     forwarding_time: Option<Time>,
 }
@@ -51,6 +57,7 @@ pub struct ExecutedWrites {
 impl ExecutedWrites {
     #[inline]
     pub fn record_write(&mut self, slot: Slot) {
+        self.has_resumed &= self.slot.is_some();
         (self.phase, self.slot, self.is_pipelined) = (Phase::Forwardable, Some(slot), true);
     }
 
@@ -75,7 +82,9 @@ impl ExecutedWrites {
 
     /// Call for WATCH. Its caller awaits it before it writes, so after a round trip it starts a pipeline.
     pub fn record_watch(&mut self) {
-        if !self.is_pipelined && matches!(self.phase, Phase::Forwardable | Phase::Unforwardable) {
+        if !self.is_pipelined
+            && matches!(self.phase, Phase::Forwardable | Phase::Unforwardable | Phase::Resumed)
+        {
             self.phase = Phase::NoWrite;
         }
     }
@@ -83,7 +92,7 @@ impl ExecutedWrites {
     /// Whether the client could repeat a write together with its current request.
     #[inline]
     pub fn may_be_repeated(&self, profile: &ClientProfile) -> bool {
-        self.phase != Phase::NoWrite
+        !matches!(self.phase, Phase::NoWrite | Phase::Resumed)
             && (self.slot.is_some() || !profile.has_single_slot_pipelines())
     }
 
@@ -98,11 +107,14 @@ impl ExecutedWrites {
 
     /// Whether a request for `slot` that came next would need forwarding, if the slot has moved.
     pub fn needs_forwarding(&self, profile: &ClientProfile, slot: Slot) -> bool {
-        self.phase == Phase::Forwardable
+        matches!(self.phase, Phase::Forwardable | Phase::Resumed)
             && (self.slot == Some(slot) || !profile.has_single_slot_pipelines())
     }
 
     pub fn record_forwarding(&mut self, profile: &ClientProfile, now: Time) {
+        if self.phase == Phase::Resumed {
+            self.phase = Phase::Forwardable;
+        }
         self.forwarding_time = Some(now).filter(|_| profile.repeats_executed_writes(true));
     }
 
@@ -147,7 +159,11 @@ impl ExecutedWrites {
     ) -> bool {
         let was_forwarded = self.forwarding_time.take_if(|_| is_node_stopping).is_some();
         self.phase = match self.phase {
-            Phase::Refused => Phase::NoWrite,
+            Phase::Refused => {
+                self.has_resumed =
+                    !self.has_resumed && profile.has_single_slot_pipelines() && !is_node_stopping;
+                if self.has_resumed { Phase::Resumed } else { Phase::NoWrite }
+            }
             Phase::Forwardable if was_forwarded => match profile.pipeline_retry {
                 // Neither an error nor a closed connection keeps it from repeating a pipeline.
                 PipelineRetry::WholeAfterAnyRefusal => Phase::NoWrite,

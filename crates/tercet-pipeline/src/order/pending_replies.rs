@@ -160,7 +160,8 @@ impl PendingReplies {
         });
         let would_repeat_effect =
             profile.may_repeat_later_requests(cause) && self.last_side_effect > sequence_number;
-        let is_unheld_redirect = cause.is_redirect() && profile.needs_held_redirects();
+        let is_unheld_redirect = cause.is_redirect()
+            && (profile.needs_held_redirects() || profile.reorders_on_first_redirect);
         if !has_later_execution && !would_repeat_effect && !is_unheld_redirect {
             return error;
         }
@@ -175,6 +176,11 @@ impl PendingReplies {
     #[inline]
     pub fn has_failures(&self) -> bool {
         !self.causes.is_empty() || self.has_unknown_outcome
+    }
+
+    /// Whether the library may repeat a write that has got UNKNOWNOUTCOME, which is then in doubt.
+    pub fn has_repeated_failure(&self, profile: &ClientProfile) -> bool {
+        self.has_unknown_outcome && profile.repeats_failures_after_first_error
     }
 
     pub fn has_unknown_outcome(&self) -> bool {

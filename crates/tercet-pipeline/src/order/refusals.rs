@@ -64,6 +64,10 @@ impl Refusals {
         self.find_missing_write().is_some() || self.contains(SlotScope::All)
     }
 
+    pub fn has_refused_write(&self) -> bool {
+        matches!(self.find_missing_write(), Some(MissingWrite::Refused(_)))
+    }
+
     /// Whether a write got UNKNOWNOUTCOME.
     pub fn has_failed_write(&self) -> bool {
         matches!(self.find_missing_write(), Some(MissingWrite::Failed))

@@ -23,17 +23,39 @@ use crate::{Callers, ClientProfile, Host, PipelineState, RequestHasher};
 /// A MOVED is sent after this long, even if its target has not confirmed the [`RedirectReport`].
 pub const REDIRECT_REPORT_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// Tells the target of a MOVED of the write that will follow it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct RedirectReport {
-    pub request: RequestDigest,
+/// The order of a redirect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Position {
     /// Differs between the connections of all nodes.
     connection_id: u64,
     /// Increases with each report of that connection.
     sequence_number: u64,
+}
+
+impl Position {
+    /// Returns `None` for redirects of different connections.
+    fn follows(self, other: Self) -> Option<bool> {
+        (self.connection_id == other.connection_id)
+            .then_some(self.sequence_number > other.sequence_number)
+    }
+}
+
+/// Tells the target of a MOVED of the write that will follow it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RedirectReport {
+    pub request: RequestDigest,
+    position: Position,
+    /// That of the write's first redirect, if this node has had its report.
+    first_position: Position,
     /// The write has reached the redirecting node at most this long ago.
     pub age: Duration,
     is_pipelined: bool,
+}
+
+impl RedirectReport {
+    fn follows(&self, other: &Self) -> Option<bool> {
+        self.first_position.follows(other.first_position).or(self.position.follows(other.position))
+    }
 }
 
 /// One command that may write. Those of a transaction count singly, since a library may repeat them so.
@@ -116,10 +138,11 @@ impl PipelineState {
         now: Time,
     ) -> RedirectReport {
         self.overtaking.report_count += 1;
+        let position = Position { connection_id, sequence_number: self.overtaking.report_count };
         RedirectReport {
             request,
-            connection_id,
-            sequence_number: self.overtaking.report_count,
+            position,
+            first_position: position,
             age: now.duration_since(self.route.backlog.get_send_time()),
             is_pipelined: self.overtaking.is_pipelined,
         }

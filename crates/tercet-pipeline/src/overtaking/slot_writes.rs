@@ -68,7 +68,22 @@ impl SlotWrites {
             is_ambiguous: false,
         });
         // A write that is redirected again keeps its first position.
-        redirect.is_ambiguous |= redirect.report.connection_id != report.connection_id;
+        redirect.is_ambiguous |= report.follows(&redirect.report).is_none();
+    }
+
+    /// Call before this node sends `report`. The write may have been redirected to this node.
+    pub fn add_first_position(&self, report: &mut RedirectReport, now: Time) {
+        if let Some(redirect) =
+            self.redirects.get(&report.request).filter(|redirect| redirect.is_checked(now))
+        {
+            report.first_position = redirect.report.first_position;
+        }
+    }
+
+    /// Call when the node starts to serve the slot. A client can have awaited the writes of its previous
+    /// service, and then have been redirected twice.
+    pub fn handle_move(&mut self) {
+        self.writes.clear();
     }
 
     fn has_equal_write(&self, request: RequestDigest, now: Time) -> bool {
@@ -110,9 +125,7 @@ impl SlotWrites {
             // Its client had the new map.
             None => is_shared || write.is_pipelined || report.is_pipelined,
             Some(other) => {
-                let is_earlier = other.report.connection_id == report.connection_id
-                    && other.report.sequence_number <= report.sequence_number;
-                is_shared && !other.is_ambiguous && !is_earlier
+                is_shared && !other.is_ambiguous && other.report.follows(report) != Some(false)
             }
         }
     }

@@ -97,6 +97,7 @@ const CONFORMING: ClientProfile = ClientProfile {
     repeats_pipeline_after_first_error: false,
     repeats_failures_after_first_error: false,
     repeats_writes_after_cluster_down: false,
+    repeats_empty_replies: false,
     retries_at_once: false,
     reconnects_between_calls: false,
     replay_rule: None,
@@ -292,11 +293,16 @@ const REDIS_PY: ClientProfile = ClientProfile {
     shard_subscriber: ShardSubscriber::OwnerOrLeavingNode,
     reads_push_inside_pipeline: true,
     moves_channels_on_map_reload: true,
+    repeats_empty_replies: false,
+    forwarding: None,
     ..VALKEY_PY
 };
 
-const REDIS_PY_6: ClientProfile =
-    ClientProfile { shard_subscriber: ShardSubscriber::AnyNode, ..REDIS_PY };
+const REDIS_PY_6: ClientProfile = ClientProfile {
+    reads_push_inside_pipeline: true,
+    moves_channels_on_map_reload: true,
+    ..VALKEY_PY
+};
 
 /// Libraries that repeat only the redirected requests look the same.
 const REDIS_RB_4: ClientProfile = ClientProfile {
@@ -353,6 +359,8 @@ const VALKEY_PY: ClientProfile = ClientProfile {
     shard_subscriber: ShardSubscriber::AnyNode,
     stays_after_cluster_down: true,
     repeats_writes_after_cluster_down: true,
+    repeats_empty_replies: true,
+    forwarding: Some(Policy::RepeatedRedirects),
     retries_at_once: true,
     drops_failed_node_in_scan: true,
     ..CONFORMING

@@ -120,6 +120,8 @@ pub struct ClientProfile {
     /// After CLUSTERDOWN in a pipeline it repeats writes that have or may have taken effect, also on
     /// other nodes. After TRYAGAIN it repeats only the refused requests.
     pub repeats_writes_after_cluster_down: bool,
+    /// After a node's failure, it repeats a pipeline's writes on all nodes if their replies were 0 or null.
+    pub repeats_empty_replies: bool,
     /// Its first retries after TRYAGAIN have no delay, and use the same connection.
     pub retries_at_once: bool,
     /// If its connection closes, it repeats a command or pipeline of which it has read no reply, and

@@ -5,16 +5,17 @@
 //!
 //! ioredis 6 repeats the read on a connection that replaces the redirected one. A later write on the old
 //! connection waits for that retry, and the new connection's other requests wait for the write. These
-//! delays are bounded and change no reply, so a wrong guess about the client costs only time.
+//! delays are bounded, and a retry that comes after them gets an error.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::BuildHasher;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use tercet_commands::{CommandSpec, Handler};
+use tercet_commands::{CommandResult, CommandSpec, Handler};
 use tercet_log::{Slot, Time};
 
+use crate::refusal::make_unretried_error;
 use crate::{ClientProfile, Host, SelfRedirectRetry};
 
 const HOLD_DURATION: Duration = Duration::from_millis(2);
@@ -24,6 +25,8 @@ const RETRY_DURATION: Duration = Duration::from_millis(200);
 const REPLACEMENT_DURATION: Duration = Duration::from_secs(1);
 /// A replaced connection has executed its last requests within this time.
 const CLOSING_DURATION: Duration = Duration::from_secs(1);
+/// A retry that a write has overtaken is expected for this long.
+const LATE_RETRY_DURATION: Duration = Duration::from_secs(60);
 
 type ReadId = u64;
 
@@ -47,6 +50,8 @@ pub struct SelfRedirects {
     /// Those whose connections may still execute requests that must precede the new ones'.
     reads: BTreeMap<ReadId, RedirectedRead>,
     next_read_id: ReadId,
+    /// The reads whose later write has stopped waiting, by client address, with the end of their refusal.
+    overtaken_reads: BTreeMap<(IpAddr, Vec<u8>), Time>,
     /// With `scaleReads`, a retry may use an existing connection, and reads have no order anyway.
     replica_readers: HashSet<IpAddr>,
 }
@@ -74,6 +79,11 @@ impl SelfRedirects {
 
     fn remove_old_reads(&mut self, now: Time) {
         self.reads.retain(|_, read| now <= read.retry_deadline + CLOSING_DURATION);
+        self.overtaken_reads.retain(|_, deadline| now <= *deadline);
+    }
+
+    fn has_overtaken_reads(&self, address: IpAddr) -> bool {
+        self.overtaken_reads.keys().any(|key| key.0 == address)
     }
 }
 
@@ -133,12 +143,24 @@ pub struct RedirectedConnection {
     expected_reads: Vec<ReadId>,
     /// Its retry has been dispatched, but may not have executed.
     running_read: Option<ReadId>,
+    /// This connection may have replaced one whose read has been overtaken, or will be.
+    may_repeat_late: bool,
+    is_late_retry: bool,
 }
 
 impl RedirectedConnection {
     pub fn new(address: IpAddr) -> Self {
         let (own_reads, expected_reads) = Default::default();
-        Self { address, replacement: None, own_reads, expected_reads, running_read: None }
+        let (may_repeat_late, is_late_retry) = (false, false);
+        Self {
+            address,
+            replacement: None,
+            own_reads,
+            expected_reads,
+            running_read: None,
+            may_repeat_late,
+            is_late_retry,
+        }
     }
 
     /// The state of a new connection from `address`, if it may repeat a read.
@@ -150,12 +172,17 @@ impl RedirectedConnection {
         node.remove_old_reads(now);
         let reads = node.reads.iter().filter(|entry| entry.1.address == address);
         let expected_reads = Vec::from_iter(reads.map(|entry| *entry.0));
-        (!expected_reads.is_empty()).then(|| Self { expected_reads, ..Self::new(address) })
+        (!expected_reads.is_empty() || node.has_overtaken_reads(address)).then(|| Self {
+            expected_reads,
+            may_repeat_late: true,
+            ..Self::new(address)
+        })
     }
 
     /// Whether the state can be dropped, after [`Self::handle_close`].
     pub fn is_finished(&self, now: Time) -> bool {
         self.expected_reads.is_empty()
+            && !self.may_repeat_late
             && self.replacement.as_ref().is_none_or(|replacement| now > replacement.deadline)
     }
 
@@ -200,8 +227,26 @@ impl RedirectedConnection {
         may_write: bool,
         now: Time,
     ) -> bool {
+        if self.may_repeat_late {
+            node.remove_old_reads(now);
+            self.is_late_retry |=
+                node.overtaken_reads.remove(&(self.address, request.to_vec())).is_some();
+            self.may_repeat_late = self.is_late_retry
+                || node.has_overtaken_reads(self.address)
+                || !self.expected_reads.is_empty();
+        }
         self.must_await_old_connection(node, request, now)
             || (may_write && self.must_await_read(node, slot, now))
+    }
+
+    /// Call when a request is dispatched. Fails if it is a retry that would see a later write.
+    pub fn admit_request(&mut self) -> CommandResult {
+        match std::mem::take(&mut self.is_late_retry) {
+            true => Err(make_unretried_error(
+                "it may be the retry of a read that a later write has overtaken",
+            )),
+            false => Ok(()),
+        }
     }
 
     /// Lets the retry of a read pass. Other requests follow the writes that have waited for one.
@@ -228,8 +273,16 @@ impl RedirectedConnection {
     /// For a write that was in flight when its connection's read was redirected.
     fn must_await_read(&mut self, node: &mut SelfRedirects, slot: Slot, now: Time) -> bool {
         let read = self.own_reads.last().and_then(|id| node.reads.get_mut(id));
-        let read = read.filter(|read| read.slot == slot && now <= read.retry_deadline);
-        let (Some(read), Some(replacement)) = (read, &mut self.replacement) else { return false };
+        let Some(read) = read.filter(|read| read.slot == slot) else { return false };
+        if now > read.retry_deadline {
+            // The retry is no longer awaited.
+            if !std::mem::replace(&mut read.is_repeated, true) {
+                let key = (read.address, read.request.clone());
+                node.overtaken_reads.insert(key, now + LATE_RETRY_DURATION);
+            }
+            return false;
+        }
+        let Some(replacement) = &mut self.replacement else { return false };
         // A WATCH behind this write must still be redirected.
         replacement.deadline = now + REPLACEMENT_DURATION;
         read.has_waiting_write = true;

@@ -6,6 +6,7 @@
 
 mod claim;
 mod doubts;
+mod empty_replies;
 mod torn_transaction;
 mod undelivered;
 
@@ -17,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::claim::ClaimedRequests;
 pub use self::doubts::SlotDoubts;
+pub use self::empty_replies::*;
 pub use self::torn_transaction::LoneMulti;
 pub use self::undelivered::{MAX_REPLY_DELAY, UndeliveredWrites};
 use crate::{ClientProfile, PipelineState};

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod handoff_hold;
+mod host_redirects;
 mod move_reports;
 mod policy;
 
@@ -15,6 +16,7 @@ pub use self::backlog::BACKLOG_DURATION;
 use self::backlog::Backlog;
 pub use self::handoff_hold::Handoff;
 pub(crate) use self::handoff_hold::{HANDOFF_HOLD_DURATION, HandoffHolds};
+pub use self::host_redirects::HostRedirects;
 use self::move_reports::SentReports;
 pub use self::move_reports::{MIN_REPORT_INTERVAL, ReportedSlots};
 pub use self::policy::Policy;
@@ -351,6 +353,7 @@ impl PipelineState {
                     now,
                 )
             }
+            Some(Policy::RepeatedRedirects) => !host.try_record_redirect(slot, now),
             Some(Policy::Pipelines) => !is_first || later_slots.next().is_some(),
             Some(Policy::AllWithSelfRedirects)
                 if is_first

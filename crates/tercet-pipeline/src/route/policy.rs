@@ -33,6 +33,9 @@ pub enum Policy {
     /// Everything, while some reads get a MOVED that names this node, which can trigger a reload.
     /// Lettuce 6 refuses a redirect to a node that is not in its map.
     AllWithSelfRedirects,
+    /// All but the first request of a host in 200 ms. If two threads of valkey-py get the same MOVED, it takes
+    /// the new owner for a replica, and omits it from the commands for all primaries.
+    RepeatedRedirects,
     /// Reads of this node's former slots, just after a SCAN, which lists their keys too.
     /// `redis-cli --bigkeys` and `--hotkeys` exit on MOVED.
     ListedKeys,

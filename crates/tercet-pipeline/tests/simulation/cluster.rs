@@ -12,8 +12,8 @@ use tercet_commands::Refusal;
 use tercet_log::message::{REQUEST_ROUND_DURATION, RETAINED_ROUND_COUNT, RequestDigest};
 use tercet_log::{NodeId, Slot, Time};
 use tercet_pipeline::{
-    BACKLOG_DURATION, ClaimedRequests, ConnectionLoss, Handoff, IntermediarySlots, ListedOwners,
-    SlotDoubts, SlotObstacle, SlotWrites,
+    BACKLOG_DURATION, ClaimedRequests, ConnectionLoss, Handoff, HostRedirects, IntermediarySlots,
+    ListedOwners, SlotDoubts, SlotObstacle, SlotWrites,
 };
 
 use crate::library::RetryRule;
@@ -150,6 +150,7 @@ pub struct Cluster {
     pub topology_version: u64,
     pub topology_time: Time,
     pub listed_owners: ListedOwners,
+    pub host_redirects: [RefCell<HostRedirects>; NODE_COUNT],
     /// The latest version that is due to a takeover.
     pub takeover_version: u64,
     /// Until then, each node may find requests that have waited in a pause.
@@ -209,6 +210,7 @@ impl Cluster {
             topology_version: 0,
             topology_time: Time(0),
             listed_owners: ListedOwners::default(),
+            host_redirects: Default::default(),
             takeover_version: 0,
             backlog_ends: [Time(0); NODE_COUNT],
             unguarded_transactions: Vec::new(),
@@ -516,6 +518,7 @@ impl Cluster {
             Phase::Faulty { end, .. } if now >= end => slot.phase = Phase::Healthy,
             Phase::Unowned { is_planned, end, successor } if now >= end => {
                 (slot.phase, slot.owner, slot.service_start) = (Phase::Healthy, successor, now);
+                slot.recent_writes[successor].get_mut().handle_move();
                 let has_crashed = self.connection_losses[owner].is_some();
                 let has_window =
                     self.node_fault.is_some() || has_crashed || self.has_scattered_retries;

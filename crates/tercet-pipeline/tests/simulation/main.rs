@@ -46,6 +46,7 @@ fn make_single_fault_scenario(
 fn make_planned_scenario(library: Library) -> Scenario {
     Scenario {
         allows_errors: false,
+        known_seeds: if library.label == LETTUCE_6.label { &[6088, 7140] } else { &[] },
         ..make_single_fault_scenario(library, PlainPipelines, &[Handoff])
     }
 }
@@ -64,7 +65,17 @@ fn make_idle_scenario(library: Library, connects_lazily: bool) -> Scenario {
 /// A node can lose its slots again while the client follows a redirect to it.
 fn make_consecutive_drain_scenario(library: Library) -> Scenario {
     let scenario = make_scenario(library, PlainPipelines, &[Drain]);
-    Scenario { max_handshake_ms: 200, caller_count: 1, max_gap_ms: 0, ..scenario }
+    let known_seeds = &[1505, 2067, 5707, 7432, 8673];
+    Scenario { max_handshake_ms: 200, caller_count: 1, max_gap_ms: 0, known_seeds, ..scenario }
+}
+
+fn make_library_scenario(library: Library, faults: &'static [Fault]) -> Scenario {
+    let known_seeds: &[u64] = match library.rule {
+        RetryRule::NodeAfterFirstError if faults == RESTARTS => &[8966],
+        RetryRule::FailedAfterFirstError if faults == SLOT_FAULTS => &[603],
+        _ => &[],
+    };
+    Scenario { known_seeds, ..Scenario::new(library, faults) }
 }
 
 fn list_scenarios(library: Library) -> Vec<Scenario> {
@@ -75,7 +86,7 @@ fn list_scenarios(library: Library) -> Vec<Scenario> {
         false => &SLOT_FAULTS,
     });
     let mut scenarios =
-        Vec::from_iter(fault_lists.iter().map(|faults| Scenario::new(library, faults)));
+        Vec::from_iter(fault_lists.iter().map(|faults| make_library_scenario(library, faults)));
     if library.has_transactions {
         // With a second fault, the client can reload its map between WATCH and MULTI.
         let max_fault_count = if library.routes_each_command { 1 } else { usize::MAX };
@@ -319,6 +330,55 @@ fn expect_reordered_request(scenario: Scenario) {
     assert!(matches!(violation, Violation::Reordered(_)), "{violation:?}");
 }
 
+/// The library opens a connection by its old map, and drops it when the delayed new map arrives.
+#[test]
+fn known_issue_consecutive_drains_fail_a_write_of_ioredis() {
+    let scenario =
+        Scenario { allows_errors: false, ..make_consecutive_drain_scenario(IOREDIS_COMMANDS) };
+    let violations = scenario.list_known_violations();
+    assert!(
+        violations.iter().all(|violation| matches!(violation, Violation::Failed(_))),
+        "{violations:?}"
+    );
+}
+
+/// The library sends the unanswered read by its new map, and the writes before it by their old redirects.
+#[test]
+fn known_issue_two_crashes_reorder_a_read_of_go_redis() {
+    let violations = make_library_scenario(GO_REDIS, RESTARTS).list_known_violations();
+    assert!(
+        matches!(violations[..], [Violation::Reordered(read)] if !read.is_write()),
+        "{violations:?}"
+    );
+}
+
+#[test]
+fn known_issue_retry_of_redisson_gets_cluster_down() {
+    let violations = make_library_scenario(REDISSON, &SLOT_FAULTS).list_known_violations();
+    assert!(matches!(violations[..], [Violation::WrongOutcome(_)]), "{violations:?}");
+}
+
+/// Two callers keep the connection busy after a redirect to the same node, so the required gap shrinks.
+#[test]
+fn known_issue_short_gap_reorders_a_pipeline_on_a_busy_connection() {
+    let violations = make_planned_scenario(LETTUCE_6).list_known_violations();
+    assert!(
+        violations.iter().all(|violation| matches!(violation, Violation::Reordered(_))),
+        "{violations:?}"
+    );
+}
+
+#[test]
+fn known_issue_long_gap_repeats_a_write_of_redis_rs() {
+    expect_repeated_write(Scenario { max_gap_ms: 220, ..Scenario::new(REDIS_RS, &[Stop]) });
+}
+
+/// A takeover replaces the pending reply of a read while a later request waits.
+#[test]
+fn fred_gets_no_redirect_that_cannot_be_withheld() {
+    Scenario::new(FRED, &SLOT_FAULTS).assert_no_violation_in(9659..9660);
+}
+
 #[test]
 fn known_issue_long_gap_reorders_a_pipeline() {
     expect_reordered_request(Scenario { max_gap_ms: 300, ..Scenario::new(RUEIDIS, &SLOT_FAULTS) });
@@ -345,8 +405,8 @@ fn redisson_repeats_no_write_of_unknown_outcome_behind_a_refusal() {
 }
 
 #[test]
-fn known_issue_redisson_repeats_a_write_of_unknown_outcome() {
-    expect_repeated_write(Scenario::new(REDISSON, &SLOT_FAULTS));
+fn redisson_repeats_no_write_of_unknown_outcome_behind_a_redirect() {
+    make_library_scenario(REDISSON, &SLOT_FAULTS).assert_no_violation();
 }
 
 #[test]
@@ -391,6 +451,9 @@ fn self_redirect_is_withheld_while_a_tunnel_awaits_a_takeover() {
 fn slot_that_returns_reorders_no_redirected_writes() {
     Scenario::new(UNNAMED_IOREDIS, CRASHES)
         .assert_safeguard_is_needed(Safeguard::RedirectReports, 461);
+    // The writes are redirected three times.
+    Scenario::new(GLIDE, &[Handoff, Takeover, StorageOutage, LongScript])
+        .assert_safeguard_is_needed(Safeguard::RedirectReports, 9489);
 }
 
 /// GLIDE reloads its map at most every 15 s, and until then sends each command for a failed node to any.

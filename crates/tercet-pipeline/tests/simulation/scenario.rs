@@ -82,6 +82,8 @@ pub struct Scenario {
     pub allows_errors: bool,
     pub allows_stale_refusals: bool,
     pub removed_safeguard: Option<Safeguard>,
+    /// The runs that a test of a known issue expects to fail. [`Self::assert_no_violation`] omits them.
+    pub known_seeds: &'static [u64],
 }
 
 impl Scenario {
@@ -110,6 +112,7 @@ impl Scenario {
             allows_errors: true,
             allows_stale_refusals: true,
             removed_safeguard: None,
+            known_seeds: &[],
         }
     }
 
@@ -162,7 +165,7 @@ impl Scenario {
     /// The first violation in the runs of `seeds`, and its seed.
     fn find_violation(
         self,
-        mut seeds: Range<u64>,
+        mut seeds: impl Iterator<Item = u64>,
         coverage: &mut Coverage,
     ) -> Option<(u64, Violation)> {
         seeds.find_map(|seed| {
@@ -193,13 +196,20 @@ impl Scenario {
     #[track_caller]
     pub fn assert_no_violation_in(self, seeds: Range<u64>) -> Coverage {
         let mut coverage = Coverage::new();
-        if let Some((seed, violation)) = self.find_violation(seeds, &mut coverage) {
+        if let Some((seed, violation)) = self
+            .find_violation(seeds.filter(|seed| !self.known_seeds.contains(seed)), &mut coverage)
+        {
             let mut cluster = self.make_cluster(seed);
             cluster.prints_trace = true;
             _ = self.run(&mut cluster);
             panic!("{}, seed {seed}: {violation:?}", self.describe());
         }
         coverage
+    }
+
+    #[track_caller]
+    pub fn list_known_violations(self) -> Vec<Violation> {
+        self.known_seeds.iter().map(|&seed| self.expect_violation_in(seed..seed + 1)).collect()
     }
 
     /// For a `safeguard` that few runs need.

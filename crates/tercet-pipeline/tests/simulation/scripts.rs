@@ -230,7 +230,27 @@ fn error_behind_an_executed_write_covers_the_rest_of_its_pipeline() {
     let mut run = Run::new(REDIS_RS);
     run.send(&[(Script, 0)]).advance(20).move_slot(0, 1).send(&[(BlockingWrite, 0), (Write, 0)]);
     run.advance(100).assert_codes("OK UNKNOWNOUTCOME UNKNOWNOUTCOME");
-    run.send(&[(Write, 0)]).advance(10).assert_codes("MOVED");
+    run.send(&[(BlockingWrite, 0)]).advance(10).assert_codes("MOVED");
+}
+
+#[test]
+fn client_whose_pipelines_end_in_a_blocking_command_is_redirected_after_two_errors() {
+    let mut run = Run::new(REDIS_RS);
+    run.send(&[(Script, 0)]).advance(20).move_slot(0, 1).assert_codes("OK");
+    for expected in ["OK UNKNOWNOUTCOME", "OK UNKNOWNOUTCOME", "MOVED MOVED"] {
+        run.send(&[(Script, 0), (BlockingWrite, 0)]).advance(1200);
+        assert_eq!(run.take_codes().replace("ERR", "UNKNOWNOUTCOME"), expected);
+    }
+}
+
+#[test]
+fn only_one_thread_of_valkey_py_is_redirected() {
+    let mut run = Run::new(VALKEY_PY);
+    run.move_slot(0, 1);
+    for (delay_ms, expected) in [(0, "MOVED"), (0, "OK"), (200, "MOVED")] {
+        run.session = Session::new(Scenario::new(VALKEY_PY, &[]), 0, run.cluster.now);
+        run.advance(delay_ms).send(&[(Write, 0)]).advance(20).assert_codes(expected);
+    }
 }
 
 #[test]

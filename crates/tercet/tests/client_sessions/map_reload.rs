@@ -222,10 +222,9 @@ fn late_retry_of_a_read_sees_no_later_write() {
     client.assert_replies("GET a", "-MOVED...");
     // It waits for the retry, but only for 1 s.
     client.assert_replies("INCR a", "2");
-    tercet_testkit::expect_known_failure(match connect().call("GET a").as_str() {
-        Some("2") => Err("the retry has seen the later INCR".to_owned()),
-        _ => Ok(()),
-    });
+    client.close();
+    connect()
+        .assert_replies("GET a\nGET a", "-UNKNOWNOUTCOME The command was not executed... | '2'");
 }
 
 #[test]

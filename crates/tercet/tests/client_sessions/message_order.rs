@@ -167,16 +167,28 @@ fn refused_write_does_not_refuse_the_writes_of_other_callers_that_publish() {
             "-MOVED... | null | 0",
         );
     }
-    // They would fail or repeat another caller's pipeline that starts with this message.
-    connect_as(&cluster, "ioredis", "6").assert_replies("BLPOP b 1\nPUBLISH c 1", "-MOVED... | 0");
-    connect_as(&cluster, "redis-rs", "1").assert_replies("BLPOP b 1\nPUBLISH c 1", "-MOVED... | 0");
+    let mut client = connect_as(&cluster, "ioredis", "6");
+    client.assert_replies("BLPOP b 1", "-MOVED...");
+    client.assert_replies("PUBLISH c 1", "0");
 }
 
 #[test]
 fn refused_write_is_not_announced_on_a_shared_connection() {
     let cluster = Cluster::start();
+    for library in ["ioredis", "redis-rs"] {
+        connect_as(&cluster, library, "6").assert_replies(
+            "BLPOP b 1\nPUBLISH c changed",
+            "-MOVED... | -UNKNOWNOUTCOME The command was not executed...",
+        );
+    }
+}
+
+/// It looks like another caller's message.
+#[test]
+fn refused_write_is_not_announced_behind_another_request_on_a_shared_connection() {
+    let cluster = Cluster::start();
     let mut client = connect_as(&cluster, "redis-rs", "1");
-    client.assert_replies("BLPOP b 1\nPUBLISH c changed", "-MOVED...");
+    client.assert_replies("BLPOP b 1\nGET a\nPUBLISH c changed", "-MOVED... | null");
     tercet_testkit::expect_known_failure(match client.receive().as_integer() {
         Some(_) => Err("the message was published before the write's retry".into()),
         None => Ok(()),

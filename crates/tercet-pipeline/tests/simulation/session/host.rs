@@ -10,6 +10,7 @@ use tercet_pipeline::{
     SlotObstacle, SlotRecovery,
 };
 
+use super::CLIENT_ADDRESS;
 use crate::cluster::{Cluster, NodeIndex, SlotVersion, make_redirect};
 
 const REPORT_LATENCY: Duration = Duration::from_millis(3);
@@ -88,6 +89,10 @@ impl Host for Node<'_> {
 
     fn find_redirect(&self, slot: Slot) -> Option<Refusal> {
         self.cluster.find_known_owner(self.index, slot).map(|owner| make_redirect(slot, owner))
+    }
+
+    fn try_record_redirect(&self, slot: Slot, now: Time) -> bool {
+        self.cluster.host_redirects[self.index].borrow_mut().try_record(CLIENT_ADDRESS, slot, now)
     }
 
     fn make_self_redirect(&self, slot: Slot) -> Refusal {

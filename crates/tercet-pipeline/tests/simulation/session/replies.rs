@@ -98,8 +98,11 @@ impl Session {
         }
     }
 
-    pub(super) fn apply_failed_replies(&mut self, cluster: &Cluster) {
+    pub(super) fn apply_failed_replies(&mut self, cluster: &mut Cluster) {
         if self.operation.is_none() && self.pending_replies.has_failures() {
+            if self.pending_replies.has_repeated_failure(&self.connection.profile) {
+                cluster.add_doubts(self.undelivered_writes.take_doubts(false, false, cluster.now));
+            }
             let mut ignored_pipeline = PipelineState::new(cluster.now);
             let is_applied = self.applies(Safeguard::LateRefusals);
             let pipeline = if is_applied { &mut self.pipeline } else { &mut ignored_pipeline };

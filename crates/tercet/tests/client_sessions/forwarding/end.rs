@@ -135,9 +135,7 @@ fn redis_rs_gets_no_redirect_in_a_pipeline_whose_refused_part_is_delayed() {
     drain_owner(&cluster, "a");
     client.assert_replies("BLPOP {a}list 0", "-UNKNOWNOUTCOME The command was not executed...");
     sleep(LONG_GAP);
-    let reply = client.call("INCR a");
-    let redirect = reply.as_error().filter(|error| error.starts_with("MOVED"));
-    expect_known_failure(redirect.map_or(Ok(()), |error| Err(error.into())));
+    client.assert_replies("INCR a", "2");
 }
 
 #[test]
