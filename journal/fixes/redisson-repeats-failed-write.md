@@ -6,5 +6,4 @@
 - **Fix:** for this library, a failed commit puts the pipeline's writes in doubt.
 - **Rejected, without a trial:** withholding each MOVED until the later writes have committed, or refusing those. Both slow down every move for a case that needs two faults.
 - **Cost:** the application's own retry of such a write is refused once.
-- **Not fixed:** if the outage outlasts the library's retries, the application gets the last one's CLUSTERDOWN, although the first attempt takes effect.
 - **Test:** `redisson_repeats_no_write_of_unknown_outcome_behind_a_redirect`.

@@ -55,7 +55,13 @@ impl ServerContext<'_> {
         };
         if access != Access::Read {
             admission = self.session.check_repeated_write(slot, commands, admission);
-            admission = self.session.order_writes(slot, commands, admission);
+            admission = self.session.order_writes(slot, commands, admission).map_err(|error| {
+                self.session.check_earlier_attempt(error, slot, |hasher| {
+                    for command in commands.iter().copied().flatten() {
+                        hasher.add_command(command.spec, &command.get_arguments());
+                    }
+                })
+            });
         }
         self.execution.attach_slot(admission?, read_clocks());
         Ok(())

@@ -79,8 +79,16 @@ impl Batch {
         let (spec, error) = match resolve_command(arguments) {
             Ok(spec) => match self.dispatch_command(state, replies, spec, arguments, later_input) {
                 Ok(dispatch) => return dispatch,
-                Err(error) => {
+                Err(mut error) => {
                     state.report_redirect(&error, spec, arguments);
+                    if let Ok(Some(slot)) = spec.get_slot(arguments)
+                        && state.transaction.is_none()
+                        && state.is_write_request(spec)
+                    {
+                        error = state.check_earlier_attempt(error, slot, |hasher| {
+                            hasher.add_command(spec, arguments)
+                        });
+                    }
                     (Some(spec), error)
                 }
             },

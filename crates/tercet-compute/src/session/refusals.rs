@@ -2,7 +2,7 @@
 
 use tercet_commands::{CommandError, CommandSpec, Handler, Refusal, ServerCommand};
 use tercet_log::Slot;
-use tercet_pipeline::{Outcome, RefusedRequest, SlotScope, defers_refusal};
+use tercet_pipeline::{Outcome, RefusedRequest, RequestHasher, SlotScope, defers_refusal};
 use tercet_resp::ReplyWriter;
 
 use super::{ReplyMode, Session, SessionState};
@@ -60,6 +60,26 @@ impl SessionState {
     /// Refuses the rest of the pipeline's commands for `slot` with `error`, which it returns.
     pub fn refuse_slot(&mut self, slot: Slot, error: CommandError) -> CommandError {
         self.refuse_scope(Some(SlotScope::One(slot)), &error);
+        error
+    }
+
+    /// The error for a write to `slot` that `error` has kept from executing. `add_commands` hashes it.
+    #[cold]
+    pub fn check_earlier_attempt(
+        &mut self,
+        error: CommandError,
+        slot: Slot,
+        add_commands: impl FnOnce(&mut RequestHasher),
+    ) -> CommandError {
+        let (doubts, mut hasher) = (&self.node.ownership.doubts, RequestHasher::default());
+        if self.pipeline.may_hide_earlier_attempt(self.client.get_profile(), &error)
+            && doubts.has_doubts(slot)
+        {
+            add_commands(&mut hasher);
+            if doubts.contains(hasher.finish(slot), read_time()) {
+                return self.pipeline.refuse_repeated_write(slot);
+            }
+        }
         error
     }
 

@@ -70,6 +70,13 @@ impl PipelineState {
             .map_or(profile.repeats_unanswered_writes, |behaviour| behaviour.repeats_writes)
     }
 
+    /// Whether `error` must be replaced by [`Self::refuse_repeated_write`] if its write is in doubt. The library
+    /// would pass it on as the result of all its attempts, and it says that none has had an effect.
+    pub fn may_hide_earlier_attempt(&self, profile: &ClientProfile, error: &CommandError) -> bool {
+        self.may_repeat_writes(profile)
+            && error.get_refusal().is_some_and(|cause| !cause.is_redirect())
+    }
+
     /// Call if the current request is refused as a write in doubt. It stands for an executed write, since
     /// the next retry would not be refused.
     pub fn refuse_repeated_write(&mut self, slot: Slot) -> CommandError {

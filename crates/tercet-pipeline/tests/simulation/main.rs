@@ -70,12 +70,8 @@ fn make_consecutive_drain_scenario(library: Library) -> Scenario {
 }
 
 fn make_library_scenario(library: Library, faults: &'static [Fault]) -> Scenario {
-    let known_seeds: &[u64] = match library.rule {
-        RetryRule::NodeAfterFirstError if faults == RESTARTS => &[8966],
-        RetryRule::FailedAfterFirstError if faults == SLOT_FAULTS => &[603],
-        _ => &[],
-    };
-    Scenario { known_seeds, ..Scenario::new(library, faults) }
+    let is_known = library.rule == RetryRule::NodeAfterFirstError && faults == RESTARTS;
+    Scenario { known_seeds: if is_known { &[8966] } else { &[] }, ..Scenario::new(library, faults) }
 }
 
 fn list_scenarios(library: Library) -> Vec<Scenario> {
@@ -352,12 +348,6 @@ fn known_issue_two_crashes_reorder_a_read_of_go_redis() {
     );
 }
 
-#[test]
-fn known_issue_retry_of_redisson_gets_cluster_down() {
-    let violations = make_library_scenario(REDISSON, &SLOT_FAULTS).list_known_violations();
-    assert!(matches!(violations[..], [Violation::WrongOutcome(_)]), "{violations:?}");
-}
-
 /// Two callers keep the connection busy after a redirect to the same node, so the required gap shrinks.
 #[test]
 fn known_issue_short_gap_reorders_a_pipeline_on_a_busy_connection() {
@@ -406,7 +396,10 @@ fn redisson_repeats_no_write_of_unknown_outcome_behind_a_refusal() {
 
 #[test]
 fn redisson_repeats_no_write_of_unknown_outcome_behind_a_redirect() {
-    make_library_scenario(REDISSON, &SLOT_FAULTS).assert_no_violation();
+    let scenario = Scenario::new(REDISSON, &SLOT_FAULTS);
+    scenario.assert_no_violation();
+    // The outage outlasts all retries.
+    scenario.assert_no_violation_in(603..604);
 }
 
 #[test]

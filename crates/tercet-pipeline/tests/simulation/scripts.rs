@@ -5,7 +5,6 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tercet_log::{Slot, Time};
-use tercet_testkit::expect_known_failure;
 
 use crate::cluster::Fault::{self, *};
 use crate::cluster::{Cluster, NodeIndex};
@@ -325,9 +324,9 @@ fn unconfirmed_write_is_not_retried_by_a_library_that_leaves_a_silent_node() {
     }
 }
 
-/// go-redis returns the error of its last attempt, which says that the write has had no effect.
+/// go-redis returns the error of its last attempt, and CLUSTERDOWN would say that the write has had no effect.
 #[test]
-fn known_issue_retry_of_an_executed_write_gets_cluster_down() {
+fn retry_of_an_executed_write_gets_no_cluster_down() {
     let mut run = Run::new(GO_REDIS);
     run.send(&[(Write, 0)]).advance(1).assert_codes("");
     run.start_fault(StorageOutage, 0, 5000).advance(2000).take_codes();
@@ -338,6 +337,5 @@ fn known_issue_retry_of_an_executed_write_gets_cluster_down() {
     let code = run.send(&[(Write, 0)]).advance(500).take_codes();
     run.advance(5000);
     assert_eq!(run.cluster.slots[0].log, [write]);
-    assert!(["CLUSTERDOWN", "UNKNOWNOUTCOME"].contains(&code.as_str()), "{code}");
-    expect_known_failure(if code == "CLUSTERDOWN" { Err(code) } else { Ok(()) });
+    assert_eq!(code, "UNKNOWNOUTCOME");
 }

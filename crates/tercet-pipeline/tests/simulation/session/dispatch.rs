@@ -210,6 +210,12 @@ impl Session {
     ) {
         let (host, now) = (self.connection.make_host(cluster), cluster.now);
         let (may_write, is_transaction) = (request.is_write(), request.is_transaction());
+        let hides_attempt = self.pipeline.may_hide_earlier_attempt(host.get_profile(), error)
+            && cluster.get_owner(request.slot) == self.connection.node
+            && self.is_in_doubt(cluster, request);
+        let unknown_outcome =
+            hides_attempt.then(|| self.pipeline.refuse_repeated_write(request.slot));
+        let error = unknown_outcome.as_ref().unwrap_or(error);
         self.pipeline.handle_outcome(&host, (None, may_write), &Outcome::from_error(error), now);
         self.report_redirect(cluster, request, error);
         let host = self.connection.make_host(cluster);

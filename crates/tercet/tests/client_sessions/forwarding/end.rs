@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Value, expect_known_failure, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Value, wait_until};
 
 use super::{connect_as, connect_as_jedis};
 use crate::pipeline_end::connect_as_node_redis;
