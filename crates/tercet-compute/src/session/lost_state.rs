@@ -1,7 +1,5 @@
 //! Replies to a client that has presumably lost its WATCH, or its connection to a slot's owner.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use tercet_commands::{CommandError, CommandResult, Refusal};
 use tercet_log::Slot;
 use tercet_log::message::RequestDigest;
@@ -31,6 +29,10 @@ impl SessionState {
             self.node.ownership.replicator.report_request(digest);
             watched_keys.record_key(digest, self.start_time);
         }
+        let recent_writes = &self.node.ownership.recoveries.recent_writes;
+        if let Some(mut writes) = recent_writes.lock_slot(slot, self.start_time) {
+            writes.record_watch(host_digest, self.start_time);
+        }
     }
 
     /// Call with `slot` locked, for the `commands` of a write transaction without WATCH.
@@ -43,7 +45,6 @@ impl SessionState {
         let (profile, doubts) = (self.client.get_profile(), &self.node.ownership.doubts);
         let service_start = self.node.slots.get_service_start(slot);
         let host_digest = compute_host_watch_digest(slot, self.client.endpoints.remote.ip());
-        // This precedes the doubts, to which a closing connection moves its watches.
         let mut has_watched_key = profile.routes_watch_separately
             && !has_conditions
             && self.has_replaced_watcher(host_digest)
@@ -66,19 +67,15 @@ impl SessionState {
         self.watch_history.admit_unwatched_transaction(profile, service_start, has_watched_key)
     }
 
-    /// Whether a connection that this one may have replaced has a watch with `host_digest`.
+    /// Whether a connection that this one may have replaced has just sent a WATCH with `host_digest`.
     fn has_replaced_watcher(&self, host_digest: RequestDigest) -> bool {
         let (history, now) = (self.watch_history, self.arrival.monotonic);
-        let move_time = self.node.ownership.recoveries.find_move_time(host_digest.slot);
-        move_time.is_some_and(|time| {
-            history.may_replace_watcher(time, self.client.creation_time, now)
-                && self.node.clients.collect_all().iter().any(|other| {
-                    other.creation_time > time
-                        && other.id != self.client.id
-                        && other.activity.has_watches.load(Relaxed)
-                        && other.watched_keys.lock().contains(host_digest)
-                })
-        })
+        let recoveries = &self.node.ownership.recoveries;
+        let move_time = recoveries.find_move_time(host_digest.slot);
+        move_time
+            .is_some_and(|time| history.may_replace_watcher(time, self.client.creation_time, now))
+            && (recoveries.recent_writes.lock_slot(host_digest.slot, now))
+                .is_some_and(|writes| writes.has_recent_watch(host_digest, now))
     }
 
     /// Call before a command for `slot` becomes an operation, or starts a pipeline with a MOVED.

@@ -52,6 +52,8 @@ struct ExecutedWrite {
 pub struct SlotWrites {
     redirects: HashMap<RequestDigest, Redirect>,
     writes: HashMap<Subject, ExecutedWrite>,
+    /// The last WATCH with each [digest of a host](crate::compute_host_watch_digest).
+    watch_times: HashMap<RequestDigest, Time>,
     /// The number of entries after the last purge.
     retained_count: usize,
 }
@@ -160,6 +162,15 @@ impl SlotWrites {
         }
     }
 
+    pub fn record_watch(&mut self, host_digest: RequestDigest, now: Time) {
+        self.watch_times.insert(host_digest, now);
+    }
+
+    /// A library that replaces a connection has closed it by the time that this is false.
+    pub fn has_recent_watch(&self, host_digest: RequestDigest, now: Time) -> bool {
+        self.watch_times.get(&host_digest).is_some_and(|&time| now < time + RETRY_TIMEOUT)
+    }
+
     fn purge_if_doubled(&mut self, now: Time) {
         if self.redirects.len() + self.writes.len() >= MIN_PURGE_COUNT.max(2 * self.retained_count)
         {
@@ -174,6 +185,7 @@ impl SlotWrites {
         let start_times = checked.map(|redirect| redirect.start_time);
         let min_time = start_times.fold(subtract_duration(now, WRITE_LIFETIME), Time::min);
         self.writes.retain(|_, write| write.time >= min_time);
+        self.watch_times.retain(|_, time| now < *time + RETRY_TIMEOUT);
         self.retained_count = self.redirects.len() + self.writes.len();
         self.redirects.shrink_to(2 * self.redirects.len());
         self.writes.shrink_to(2 * self.writes.len());

@@ -49,10 +49,6 @@ impl WatchedKeys {
         self.0.push_back((digest, now));
     }
 
-    pub fn contains(&self, digest: RequestDigest) -> bool {
-        self.0.iter().any(|entry| entry.0 == digest)
-    }
-
     /// Call at the start of each round. Returns the digests that the replicas must get again.
     pub fn list_renewals(&mut self, now: Time) -> impl Iterator<Item = RequestDigest> {
         self.0.retain(|entry| now < entry.1 + MAX_WATCH_AGE);

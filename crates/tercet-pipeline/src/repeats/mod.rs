@@ -10,7 +10,7 @@ mod empty_replies;
 mod torn_transaction;
 mod undelivered;
 
-use tercet_commands::{CommandError, CommandSpec, Handler, ServerCommand};
+use tercet_commands::{CommandError, CommandSpec, Handler, Refusal, ServerCommand};
 use tercet_log::Slot;
 use tercet_log::message::RequestDigest;
 use tercet_scripting::{compute_digest, parse_digest};
@@ -71,10 +71,13 @@ impl PipelineState {
     }
 
     /// Whether `error` must be replaced by [`Self::refuse_repeated_write`] if its write is in doubt. The library
-    /// would pass it on as the result of all its attempts, and it says that none has had an effect.
+    /// would pass it on as the result of all its attempts, and it says that none has had an effect. An
+    /// overloaded node refuses each pipeline as a whole.
     pub fn may_hide_earlier_attempt(&self, profile: &ClientProfile, error: &CommandError) -> bool {
         self.may_repeat_writes(profile)
-            && error.get_refusal().is_some_and(|cause| !cause.is_redirect())
+            && error
+                .get_refusal()
+                .is_some_and(|cause| !cause.is_redirect() && *cause != Refusal::Overloaded)
     }
 
     /// Call if the current request is refused as a write in doubt. It stands for an executed write, since
