@@ -20,23 +20,40 @@ function connectNodeRedis() {
     .connect();
 }
 
+/**
+ * The fault is that a command overtakes a transaction. Up to two may get an error instead.
+ *
+ * @param {() => number} getIncrement
+ */
+function connectTransactionSender(getIncrement) {
+  const client = new Cluster(addresses).on("error", () => {});
+  let errorCount = 0;
+  return async () => {
+    await client.ping().catch(() => {});
+    const transaction = client.multi().publish("channel", "message");
+    const results = transaction.incrby("order", getIncrement()).exec();
+    return Promise.all([results, client.incrby("order", getIncrement())]).then(
+      ([results, count]) => Number(results?.[1][1]) > count,
+      (error) => {
+        if (
+          !error.message.includes("a later write to its key") ||
+          ++errorCount > 2
+        )
+          throw error;
+        return false;
+      },
+    );
+  };
+}
+
 /** @type {Record<string, () => () => Promise<boolean>>} */
 const connectors = {
-  // The fault is that a command overtakes a transaction.
   "ioredis-transaction"() {
-    const client = new Cluster(addresses).on("error", () => {});
     let increment = 0;
-    return async () => {
-      await client.ping().catch(() => {});
-      // Equal writes have no order.
-      const transaction = client.multi().publish("channel", "message").incrby("order", ++increment);
-      const requests = Promise.all([transaction.exec(), client.incrby("order", ++increment)]);
-      return requests.then(
-        ([results, count]) => Number(results?.[1][1]) > count,
-        () => false,
-      );
-    };
+    return connectTransactionSender(() => ++increment);
   },
+
+  "ioredis-equal-transaction": () => connectTransactionSender(() => 1),
 
   // The fault is a MOVED error. The slots of these keys are adjacent, and so have one owner.
   "ioredis5-multi-slot"() {
@@ -44,7 +61,9 @@ const connectors = {
     return async () => {
       const pipeline = client.pipeline().incr("order").incr("order41954");
       const results = await pipeline.exec().catch(() => []);
-      const isMoved = (results ?? []).some(([error]) => error?.message.startsWith("MOVED"));
+      const isMoved = (results ?? []).some(([error]) =>
+        error?.message.startsWith("MOVED"),
+      );
       // Only a single command makes version 5 reload its slot map.
       if (isMoved) await client.incr("order").catch(() => {});
       return isMoved;
@@ -53,14 +72,25 @@ const connectors = {
 
   // The fault is an error for commands that were queued together, and now have different owners.
   "ioredis-auto-pipelining"() {
-    const client = new Cluster(addresses, { enableAutoPipelining: true }).on("error", () => {});
-    const keys = ["order", ...Array.from({ length: BATCH_LENGTH }, (_, index) => `key${index}`)];
+    const client = new Cluster(addresses, { enableAutoPipelining: true }).on(
+      "error",
+      () => {},
+    );
+    const keys = [
+      "order",
+      ...Array.from({ length: BATCH_LENGTH }, (_, index) => `key${index}`),
+    ];
     return async () => {
       // The node's other commands stay queued until this one has followed its redirect.
       const pop = client.blpop("{order}queue", 0.5);
-      const requests = keys.map((key) => sleep(1).then(() => client.incrby(key, BATCH_LENGTH)));
+      const requests = keys.map((key) =>
+        sleep(1).then(() => client.incrby(key, BATCH_LENGTH)),
+      );
       const results = await Promise.allSettled([pop, ...requests]);
-      return results.some((result) => "reason" in result && /allocation group/.test(result.reason));
+      return results.some(
+        (result) =>
+          "reason" in result && /allocation group/.test(result.reason),
+      );
     };
   },
 
@@ -102,7 +132,9 @@ const connectors = {
       const pops = [0, 1, 2].map(() => client.blPop("{order}queue", 0.2));
       const write = client.incrBy("order", BATCH_LENGTH);
       const pipelines = Array.from({ length: 150 }, (_, index) =>
-        sleep(5 * index).then(() => client.multi().incr("order").execAsPipeline()),
+        sleep(5 * index).then(() =>
+          client.multi().incr("order").execAsPipeline(),
+        ),
       );
       const results = await Promise.allSettled([...pops, write, ...pipelines]);
       return results.some((result) => result.status === "rejected");

@@ -220,6 +220,12 @@ fn concurrent_ioredis_command_stays_behind_a_transaction_in_a_drain() {
     assert_eq!(count_faulty_batches("ioredis-transaction", drain_owner), 0);
 }
 
+#[test]
+fn equal_ioredis_command_stays_behind_a_transaction_in_a_drain() {
+    let fault_count = count_faulty_batches("ioredis-equal-transaction", drain_owner);
+    check_known_faults("the number of overtaken transactions", fault_count, 1);
+}
+
 fn wait_for_handoff(cluster: &Cluster, old_owner: NodeIndex) {
     wait_until("the slot moves", DEFAULT_TIMEOUT, || cluster.find_owner("order") != old_owner);
     wait_for_progress(cluster);

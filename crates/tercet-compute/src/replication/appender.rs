@@ -171,6 +171,10 @@ impl Appender {
         self.staging.push_request(request);
     }
 
+    pub fn send_requests(&self, requests: &[RequestDigest]) {
+        self.send_messages_after(|state| state.writer.send_requests(requests));
+    }
+
     pub fn store_doubts(&self, doubts: &[StoredDoubt]) {
         self.state.lock().writer.store_doubts(doubts);
     }

@@ -236,6 +236,11 @@ impl Replicator {
         self.shared.appender.report_request(request);
     }
 
+    /// Sends digests of one slot at once, since no record follows them.
+    pub fn send_requests(&self, requests: &[RequestDigest]) {
+        self.shared.appender.send_requests(requests);
+    }
+
     pub fn store_doubts(&self, doubts: &[StoredDoubt]) {
         self.shared.appender.store_doubts(doubts);
     }

@@ -25,10 +25,11 @@ impl SessionState {
             *watched_keys = WatchedKeys::default();
         }
         let host_digest = compute_host_watch_digest(slot, self.client.endpoints.remote.ip());
-        for digest in keys.iter().map(|key| compute_watch_digest(slot, key)).chain([host_digest]) {
-            self.node.ownership.replicator.report_request(digest);
-            watched_keys.record_key(digest, self.start_time);
-        }
+        let digests = keys.iter().map(|key| compute_watch_digest(slot, key));
+        let digests = Vec::from_iter(digests.chain([host_digest]));
+        digests.iter().for_each(|&digest| watched_keys.record_key(digest, self.start_time));
+        drop(watched_keys);
+        self.node.ownership.replicator.send_requests(&digests);
         let recent_writes = &self.node.ownership.recoveries.recent_writes;
         if let Some(mut writes) = recent_writes.lock_slot(slot, self.start_time) {
             writes.record_watch(host_digest, self.start_time);

@@ -54,6 +54,15 @@ impl Writer {
         }
     }
 
+    /// [`Self::report_requests`] for digests of one slot that no record follows.
+    pub fn send_requests(&mut self, requests: &[RequestDigest]) {
+        self.report_requests(requests);
+        let writer = requests.first().and_then(|request| self.slots.get(request.slot));
+        for replica in writer.iter().flat_map(|writer| &writer.replicas) {
+            self.links.schedule_link(replica.node);
+        }
+    }
+
     /// They are sent with the next message, or at the start of the next round.
     pub fn store_doubts(&mut self, doubts: &[StoredDoubt]) {
         for doubt in doubts.iter().filter(|_| self.request_round > 0) {

@@ -167,7 +167,13 @@ fn unawaited_writes_keep_their_order_through_failures() {
 
 #[test]
 fn replayed_writes_do_not_follow_later_ones() {
-    make_single_fault_scenario(LETTUCE, UnawaitedWrites, &[Crash]).assert_no_violation();
+    let mut scenario = make_single_fault_scenario(LETTUCE, UnawaitedWrites, &[Crash]);
+    scenario.assert_no_violation();
+    // Reports hide the need for the rule only because this caller never pauses.
+    scenario.removed_safeguard = Some(Safeguard::RedirectReports);
+    scenario.assert_no_violation();
+    scenario.profile.replay_rule = None;
+    expect_reordered_request(scenario);
 }
 
 #[test]
@@ -293,10 +299,6 @@ fn removing_a_behaviour_from_a_profile_causes_a_violation() {
             profile.failover_retry.duration_after_silence = Duration::from_millis(1)
         }),
         (make_single_fault_scenario(REDIS_RS, Watches, &[Crash]), unguard),
-        // A caller that never pauses would have overtaken each replayed write just before.
-        (make_unawaited_scenario(LETTUCE, &[Crash]), |profile| {
-            (profile.replay_rule, profile.overtakes_redirected_writes) = (None, false)
-        }),
         (make_planned_scenario(NODE_REDIS), |profile| profile.forwarding = None),
         (make_planned_scenario(REDIS_RS), |profile| profile.forwarding = None),
     ];

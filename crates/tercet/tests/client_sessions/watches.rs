@@ -115,6 +115,42 @@ fn each_connection_is_refused_once_for_a_key_that_was_watched_before_a_move() {
     }
 }
 
+/// An idle owner has no record with which the watch could reach the replicas.
+#[test]
+fn transaction_fails_if_the_owner_has_crashed_just_after_its_watch() {
+    let cluster = Cluster::start();
+    let owner = cluster.find_owner("k");
+    let mut old_connection =
+        Client::connect_to_owner(&cluster, "k").set_library("redis-rs", "1.8.0");
+    old_connection.assert_replies("WATCH k\nGET k", "+OK | null");
+    cluster.kill(owner);
+    cluster.connect().call_until_success(["SET", "k", "0"]);
+    wait_until("the new owner is advertised", DEFAULT_TIMEOUT, || cluster.find_owner("k") != owner);
+    let mut client = Client::connect_to_owner(&cluster, "k").set_library("redis-rs", "1.8.0");
+    // The retry window refuses all writes at first.
+    client.wait_for_reply("SET {k}other 1", "+OK");
+    let error =
+        "-UNKNOWNOUTCOME The command was not executed, because the slot has changed owner...";
+    client.assert_replies("MULTI\nINCR k\nEXEC", &format!("+OK | +QUEUED | {error}"));
+}
+
+#[test]
+fn transaction_fails_if_it_has_lost_its_watch_of_another_slot() {
+    let cluster = Cluster::start();
+    let connect = || Client::connect_to_owner(&cluster, "order").set_library("ioredis", "6.2.0");
+    // The two slots are adjacent, and so have one owner.
+    let mut old_connection = connect();
+    old_connection.assert_replies("WATCH order41954", "+OK");
+    drain_owner(&cluster, "order");
+    cluster.connect().call_until_success(["SET", "order41954", "new"]);
+    let mut client = connect();
+    client.assert_replies("MULTI\nINCR order\nEXEC", "+OK | +QUEUED");
+    tercet_testkit::expect_known_failure(match client.receive().as_array() {
+        Some(_) => Err("the transaction has executed without its WATCH".into()),
+        None => Ok(()),
+    });
+}
+
 /// redis-rs replaces the connection on which it has followed a redirect to an unknown node.
 #[test]
 fn transaction_fails_if_its_watch_was_on_a_closed_connection() {

@@ -17,9 +17,14 @@ pub fn find_limits(
     // A pause ends with redirects, and with a planned move back to the node.
     let is_move = matches!(event, PlannedMove | Pause | CrashAndRestart);
     let is_known = match (violation, case.workload) {
-        // The client's map changes while an earlier write is still on its way through the former owner.
-        (Reordered, ConcurrentCommands) => is_move || (event == Crash && is_any(&["node-redis"])),
-        // Another thread changes the map while the pipeline is routed.
+        // The client's map changes while an earlier write waits for a failed node.
+        (Reordered, ConcurrentCommands) => {
+            matches!(event, Pause | CrashAndRestart)
+                || (event == Crash && is_any(&["node-redis"]))
+                // The previous release reports no redirects.
+                || (is_move && std::env::var_os("PREVIOUS_BINARY").is_some())
+        }
+        // Another thread changes the map while the pipeline is routed, and takes the retry's connection.
         (Reordered, _) if case.library == "redis-py" => is_move && case.usage == Usage::Shared,
         // A forwarded write does not show that the client has sent it to a random node.
         (Reordered, _) => {
