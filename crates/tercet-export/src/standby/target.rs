@@ -29,6 +29,26 @@ pub struct Target {
     pub role_id: NonZeroU64,
 }
 
+/// What every compute node of the standby accepts.
+#[derive(Debug, PartialEq, Eq)]
+pub struct NodeLimits {
+    pub memory_bytes: usize,
+    /// Whether STANDBY APPLY takes effects in parts.
+    pub accepts_parts: bool,
+}
+
+impl NodeLimits {
+    /// `reports` has each node's INFO.
+    fn parse<'a>(reports: impl Iterator<Item = &'a str>) -> Result<Self> {
+        /// INFO has no cluster version.
+        const PREVIOUS_RELEASE_LINE: &str = "tercet_version:0.1.0";
+        let lines = Vec::from_iter(reports.flat_map(str::lines));
+        let limits = lines.iter().filter_map(|line| line.strip_prefix("maxmemory:")?.parse().ok());
+        let memory_bytes = limits.min().context("the standby's INFO has no maxmemory")?;
+        Ok(Self { memory_bytes, accepts_parts: !lines.contains(&PREVIOUS_RELEASE_LINE) })
+    }
+}
+
 /// The list that collects the parts of a large change. The tools of every release skip a key with this suffix.
 pub fn format_parts_key(slot: Slot) -> String {
     format_export_marker_key(slot) + ":run"
@@ -126,12 +146,9 @@ impl Target {
         Ok(calls.iter().map(|call| call.slot).zip(self.execute_calls(&calls).await?).collect())
     }
 
-    /// Returns the least `maxmemory` of the compute nodes.
-    pub async fn read_memory_limit(&self) -> Result<usize> {
-        let replies = self.client.query_each_node(&["INFO", "memory"]).await?;
-        let lines = replies.iter().filter_map(Value::as_str).flat_map(str::lines);
-        let limits = lines.filter_map(|line| line.strip_prefix("maxmemory:")?.parse().ok());
-        limits.min().context("the standby's INFO has no maxmemory")
+    pub async fn read_node_limits(&self) -> Result<NodeLimits> {
+        let replies = self.client.query_each_node(&["INFO", "server", "memory"]).await?;
+        NodeLimits::parse(replies.iter().filter_map(Value::as_str))
     }
 
     pub async fn is_fence_active(&self, Fenced(promotion_id): Fenced) -> Result<bool> {
@@ -195,5 +212,21 @@ impl Target {
             }
         }
         Ok(claimed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_node_of_the_previous_release_rules_parts_out() {
+        let current = concat!("tercet_version:", env!("CARGO_PKG_VERSION"), "\r\nmaxmemory:5\r\n");
+        for (other, accepts_parts) in
+            [(current, true), ("tercet_version:0.1.0\r\nmaxmemory:9\r\n", false)]
+        {
+            let limits = NodeLimits::parse([current, other].into_iter()).unwrap();
+            assert_eq!(limits, NodeLimits { memory_bytes: 5, accepts_parts });
+        }
     }
 }

@@ -19,7 +19,7 @@ use tercet_reader::{Item, ItemSink, LogRecord, Position, Positions};
 
 use super::marker::{Contents, Marker, PROMOTION_RUN_ID, Progress, find_source_marker};
 use super::snapshot::{PART_BYTES, divide_snapshot};
-use super::target::{Fenced, Target, format_parts_key};
+use super::target::{Fenced, NodeLimits, Target, format_parts_key};
 use crate::parallel::write_by_slot;
 
 /// A call ends with the record that reaches this size.
@@ -51,6 +51,7 @@ pub struct Writer {
     pub slots: RangeInclusive<Slot>,
     run_id: u64,
     max_record_bytes: usize,
+    accepts_parts: bool,
     states: Mutex<BTreeMap<Slot, SlotState>>,
     pub record_count: AtomicU64,
 }
@@ -68,6 +69,7 @@ struct Calls {
     whole_keys: HashSet<Vec<u8>>,
     removal_count: usize,
     awaits_snapshot: bool,
+    accepts_parts: bool,
 }
 
 impl Calls {
@@ -83,7 +85,7 @@ impl Calls {
 
     /// The standby applies `effects` atomically, whatever their size.
     fn add_call(&mut self, target: &Target, marker: Marker, effects: &[u8]) {
-        if effects.len() <= MAX_CALL_BYTES {
+        if effects.len() <= MAX_CALL_BYTES || !self.accepts_parts {
             return self.add_request(target, marker, &[effects]);
         }
         let key = format_parts_key(self.pipeline.slot);
@@ -128,7 +130,8 @@ impl Writer {
     ) -> Result<Self> {
         let run_id = rand::random_range(PROMOTION_RUN_ID + 1..=u64::MAX);
         let markers = target.claim_markers(slots.clone(), run_id, None).await?;
-        let max_record_bytes = target.read_memory_limit().await? / RECORD_MEMORY_DIVISOR;
+        let NodeLimits { memory_bytes, accepts_parts } = target.read_node_limits().await?;
+        let max_record_bytes = memory_bytes / RECORD_MEMORY_DIVISOR;
         let max_record_bytes = max_record_bytes.clamp(MAX_CALL_BYTES, MAX_RECORD_BYTES);
         let create_state = |(slot, marker): (Slot, Marker)| {
             (slot, SlotState { marker, awaits_snapshot: marker.get_position().is_none() })
@@ -140,6 +143,7 @@ impl Writer {
             slots,
             run_id,
             max_record_bytes,
+            accepts_parts,
             states,
             record_count: AtomicU64::new(0),
         })
@@ -186,6 +190,7 @@ impl Writer {
             whole_keys: HashSet::new(),
             removal_count: 0,
             awaits_snapshot,
+            accepts_parts: self.accepts_parts,
         }
     }
 
