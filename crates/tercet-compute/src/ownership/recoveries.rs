@@ -136,6 +136,10 @@ impl Recoveries {
         self.get_times(slot).follows_silence.load()
     }
 
+    pub fn is_in_outage(&self, slot: Slot) -> bool {
+        self.get_times(slot).outage_end.load() == ONGOING
+    }
+
     /// Call when a client is made to repeat its requests for `slot`, which this node should serve.
     pub fn begin_outage(&self, slot: Slot) {
         self.get_times(slot).outage_end.store(ONGOING);

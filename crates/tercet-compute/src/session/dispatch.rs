@@ -245,7 +245,8 @@ impl Batch {
         }
         let slot = match spec.handler {
             Handler::Server(ServerCommand::Ssubscribe)
-                if may_subscribe_anywhere(&state.client, is_leaving(state.node)) =>
+                if may_subscribe_anywhere(&state.client, is_leaving(state.node))
+                    || state.resubscribes_in_outage(spec, arguments) =>
             {
                 None
             }
@@ -304,6 +305,15 @@ fn check_subscriber_command(spec: &CommandSpec) -> CommandResult {
 }
 
 impl SessionState {
+    /// Whether an SSUBSCRIBE is accepted without the lease of its slot. A takeover treats it like an earlier one.
+    fn resubscribes_in_outage(&self, spec: &CommandSpec, arguments: &[&[u8]]) -> bool {
+        let is_in_outage = |slot| {
+            self.node.slots.is_served(slot) && self.node.ownership.recoveries.is_in_outage(slot)
+        };
+        self.client.get_profile().resubscribes_once
+            && spec.get_slot(arguments).ok().flatten().is_some_and(is_in_outage)
+    }
+
     /// Keeps the commands behind a refused MULTI from executing singly (P4).
     #[cold]
     pub(super) fn handle_refused_multi(&mut self, error: &CommandError) {

@@ -114,6 +114,7 @@ const CONFORMING: ClientProfile = ClientProfile {
     repeats_queued_commands_singly: false,
     repeats_multi_alone: false,
     reads_push_inside_pipeline: false,
+    resubscribes_once: false,
     moves_channels_on_map_reload: false,
     drops_failed_node_in_scan: false,
     expects_valkey_json: false,
@@ -223,6 +224,7 @@ const IOREDIS_5: ClientProfile = ClientProfile {
     self_redirect_retry: SelfRedirectRetry::Unsupported,
     // It can also take `sunsubscribe` for a reply, and throw an uncaught exception.
     move_policy: MovePolicy::CloseConnection,
+    resubscribes_once: true,
     ..IOREDIS
 };
 
@@ -291,6 +293,7 @@ const PREDIS: ClientProfile = ClientProfile { repeats_unanswered_writes: true, .
 
 const REDIS_PY: ClientProfile = ClientProfile {
     shard_subscriber: ShardSubscriber::OwnerOrLeavingNode,
+    resubscribes_once: true,
     reads_push_inside_pipeline: true,
     moves_channels_on_map_reload: true,
     repeats_empty_replies: false,

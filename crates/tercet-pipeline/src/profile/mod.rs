@@ -158,6 +158,8 @@ pub struct ClientProfile {
     /// It reads a push after it has routed a pipeline's first request. The later ones would follow
     /// the new map, and overtake that one's redirect. Or it takes the push for that request's reply.
     pub reads_push_inside_pipeline: bool,
+    /// After a closed connection it sends SSUBSCRIBE again only once, so an error ends the subscription.
+    pub resubscribes_once: bool,
     /// It moves its shard channels only when it reloads its map.
     pub moves_channels_on_map_reload: bool,
     /// It drops a node that fails during its first round of SCAN calls, and keeps the others' replies.

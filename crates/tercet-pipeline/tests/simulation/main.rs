@@ -70,8 +70,13 @@ fn make_consecutive_drain_scenario(library: Library) -> Scenario {
 }
 
 fn make_library_scenario(library: Library, faults: &'static [Fault]) -> Scenario {
-    let is_known = library.rule == RetryRule::NodeAfterFirstError && faults == RESTARTS;
-    Scenario { known_seeds: if is_known { &[8966] } else { &[] }, ..Scenario::new(library, faults) }
+    let known_seeds: &[u64] = match library.rule {
+        RetryRule::NodeAfterFirstError if faults == RESTARTS => &[8966],
+        RetryRule::FailedAfterFirstError if faults == SLOT_FAULTS => &[3870, 4960, 8482, 8536],
+        RetryRule::WholeAfterAnyRefusal if faults == SLOT_FAULTS => &[7165],
+        _ => &[],
+    };
+    Scenario { known_seeds, ..Scenario::new(library, faults) }
 }
 
 fn list_scenarios(library: Library) -> Vec<Scenario> {
@@ -360,6 +365,24 @@ fn known_issue_short_gap_reorders_a_pipeline_on_a_busy_connection() {
     );
 }
 
+/// The same after TRYAGAIN, also for an unknown library. The library repeats the writes behind the gap.
+#[test]
+fn known_issue_short_gap_hides_a_write_of_redis_rs_on_a_busy_connection() {
+    let violations = make_library_scenario(REDIS_RS, &SLOT_FAULTS).list_known_violations();
+    assert!(matches!(violations[..], [Violation::WrongOutcome(_)]), "{violations:?}");
+}
+
+/// Behind a MOVED, the library also repeats the requests that a second fault has failed.
+#[test]
+fn known_issue_redisson_reorders_a_failed_request_behind_a_redirect() {
+    use Violation::{Reordered, WrongOutcome};
+    let violations = make_library_scenario(REDISSON, &SLOT_FAULTS).list_known_violations();
+    assert!(
+        matches!(violations[..], [Reordered(_), Reordered(_), Reordered(_), WrongOutcome(_)]),
+        "{violations:?}"
+    );
+}
+
 #[test]
 fn known_issue_long_gap_repeats_a_write_of_redis_rs() {
     expect_repeated_write(Scenario { max_gap_ms: 220, ..Scenario::new(REDIS_RS, &[Stop]) });
@@ -398,7 +421,7 @@ fn redisson_repeats_no_write_of_unknown_outcome_behind_a_refusal() {
 
 #[test]
 fn redisson_repeats_no_write_of_unknown_outcome_behind_a_redirect() {
-    let scenario = Scenario::new(REDISSON, &SLOT_FAULTS);
+    let scenario = make_library_scenario(REDISSON, &SLOT_FAULTS);
     scenario.assert_no_violation();
     // The outage outlasts all retries.
     scenario.assert_no_violation_in(603..604);

@@ -329,14 +329,20 @@ fn starting_node_without_controllers_accepts_no_client_that_it_does_not_answer()
 /// redis-py and ioredis 5 subscribe again only once after their connection is closed.
 #[test]
 fn sharded_subscription_is_accepted_in_a_storage_outage() {
-    let cluster = Cluster::builder().compute_nodes(1).start();
+    let mut cluster = Cluster::builder().compute_nodes(1).start();
     cluster.kill_nodes(&cluster.find_nodes(Role::Storage));
     let address = &cluster.get_addresses(Role::Compute)[0];
     let mut subscriber = Client::connect(address).set_library("redis-py", "8.2.0");
     subscriber.send("SUBSCRIBE news");
     while subscriber.0.receive().is_ok() {}
-    let reply = Client::connect(address).set_library("redis-py", "8.2.0").call("SSUBSCRIBE news");
-    tercet_testkit::expect_known_failure(
-        reply.as_error().map_or(Ok(()), |error| Err(error.into())),
-    );
+    let subscribers = [("redis-py", "8.2.0"), ("ioredis", "5.11.1")].map(|(name, version)| {
+        let mut subscriber = Client::connect(address).set_library(name, version);
+        subscriber.assert_replies("SSUBSCRIBE news", "['ssubscribe', 'news', 1]");
+        subscriber
+    });
+    cluster.find_nodes(Role::Storage).into_iter().for_each(|index| cluster.restart(index));
+    cluster.connect().call_until_success(["SPUBLISH", "news", "recovered"]);
+    for mut subscriber in subscribers {
+        subscriber.assert_received("['smessage', 'news', 'recovered']");
+    }
 }
