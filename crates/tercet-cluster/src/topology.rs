@@ -80,11 +80,6 @@ pub(crate) fn format_boot_count_key(node: NodeId) -> String {
     format!("{CLUSTER_KEY_PREFIX}boot-count/{}", node.0)
 }
 
-/// The key under which a storage node that stops in order leaves the last mark of its disk.
-pub fn format_final_mark_key(node: NodeId) -> String {
-    format!("{CLUSTER_KEY_PREFIX}final-mark/{}", node.0)
-}
-
 /// A value of the replicated key-value map.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MetadataEntry {

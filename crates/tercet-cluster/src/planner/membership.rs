@@ -9,7 +9,7 @@ use super::Round;
 use super::liveness::Process;
 use super::takeover::SUSPICION_TIMEOUT;
 use super::timers::ConditionTimers;
-use crate::{Command, LeaderCommand, format_final_mark_key};
+use crate::{Command, LeaderCommand};
 
 /// Counted from the expiry of the node's last report.
 const STORAGE_DOWN_TIMEOUT: Duration = Duration::from_millis(1250);
@@ -145,7 +145,6 @@ impl MembershipPlanner {
             self.highest_marks.remove(&node);
             round.push_command(LeaderCommand::SetDown { node, is_down: true });
             round.push_command(LeaderCommand::RemoveNode(node));
-            round.set_metadata(format_final_mark_key(node), None);
         }
     }
 

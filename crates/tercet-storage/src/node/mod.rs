@@ -257,12 +257,6 @@ impl<F: FileSystem> StorageNode<F> {
         self.lock_replica().confirm_disk();
     }
 
-    /// Stops all promises and acknowledgements, and returns the mark that covers the earlier ones, if the
-    /// disk is known to be current.
-    pub fn seal_mark(&self) -> Option<VolatileMark> {
-        self.marks.seal_mark()
-    }
-
     pub fn is_disk_stalled(&self, now: Time) -> bool {
         self.batch_timer.is_stalled(now)
     }

@@ -221,11 +221,6 @@ impl<F: FileSystem + Clone> RecoveredDisk<F> {
         format!("{:08x}-{}", self.identity.disk_uuid as u32, mark.boot_count)
     }
 
-    /// `mark` is from [`StorageNode::seal_mark`](super::StorageNode::seal_mark). Call before [`Self::start_boot`].
-    pub fn compare_final_mark(&mut self, mark: VolatileMark) {
-        self.marks.compare_final_mark(mark);
-    }
-
     /// Call before [`Self::start_boot`].
     pub fn accept_data_loss(&mut self) {
         self.options.accepts_data_loss = true;

@@ -72,39 +72,6 @@ fn copy_from_before_the_detection_of_a_rollback_is_not_current() {
     assert!(!boot_disk(&disk, &options).marks.is_disk_current());
 }
 
-#[test]
-fn final_mark_proves_only_the_disk_with_which_its_process_stopped() {
-    for (is_rolled_back, later_boot_count) in [(false, 0), (true, 0), (false, 1)] {
-        let disk = SimulatedDisk::new(0);
-        let options = || NodeOptions { slot_ranges: vec![SlotRange::new(0, 0)], ..build_options() };
-        let topology = build_topology(Membership::Member, 1);
-        let (node, mut writer) =
-            StorageNode::start(boot_disk(&disk, &options()), NodeId(1), &topology, Time(0));
-        let copy = disk.save_image();
-        writer.take_batch(&node);
-        writer.write_batch(&node).unwrap();
-        let mark = node.seal_mark().unwrap();
-        disk.kill_process();
-        if is_rolled_back {
-            disk.restore_image(copy);
-        }
-        for _ in 0..later_boot_count {
-            assert_eq!(start_member(boot_disk(&disk, &options())).seal_mark(), None);
-        }
-        let mut recovered = RecoveredDisk::open(disk.mount(), options(), 1).unwrap();
-        recovered.compare_final_mark(mark);
-        let expected = !is_rolled_back && later_boot_count == 0;
-        assert_eq!(
-            recovered.marks.is_disk_current(),
-            expected,
-            "{is_rolled_back}, {later_boot_count}"
-        );
-        recovered.require_all_replicas().unwrap();
-        recovered.compare_final_mark(mark);
-        assert!(!recovered.marks.is_disk_current());
-    }
-}
-
 fn append_witnessed_record(recovered: &mut RecoveredDisk<SimulatedFileSystem>) {
     let header = RecordHeader {
         slot: 0,

@@ -1,4 +1,4 @@
-//! Keeps a disk's [`VolatileMark`] in a file on tmpfs.
+//! Keeps a disk's [`VolatileMark`] in a file on tmpfs, as three little-endian integers.
 
 use std::fs::File;
 use std::io;
@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
+use tercet_log::DiskMark;
 use tercet_net::data_directory::open_volatile_file;
 
 use crate::node::{MarkStore, VolatileMark};
@@ -42,14 +43,16 @@ impl MarkFile {
 
 impl MarkStore for MarkFile {
     fn load_mark(&self, disk_uuid: u128) -> Option<VolatileMark> {
-        let mut bytes = [0; _];
-        self.get_file(disk_uuid)?.read_exact_at(&mut bytes, 0).ok()?;
-        Some(VolatileMark::decode(bytes))
+        let mut fields = [[0; 8]; 3];
+        self.get_file(disk_uuid)?.read_exact_at(fields.as_flattened_mut(), 0).ok()?;
+        let [boot_count, wal_position, witness_position] = fields.map(u64::from_le_bytes);
+        Some(VolatileMark { disk: DiskMark { boot_count, wal_position }, witness_position })
     }
 
     fn save_mark(&self, disk_uuid: u128, mark: VolatileMark) {
         let Some(file) = self.get_file(disk_uuid) else { return };
-        if file.write_all_at(&mark.encode(), 0).is_err() {
+        let fields = [mark.disk.boot_count, mark.disk.wal_position, mark.witness_position];
+        if file.write_all_at(fields.map(u64::to_le_bytes).as_flattened(), 0).is_err() {
             file.set_len(0).expect("truncating an open file on tmpfs needs no resources");
         }
     }

@@ -15,7 +15,6 @@ mod control;
 mod copy;
 mod disk;
 mod fetch;
-mod final_mark;
 #[cfg(test)]
 mod golden_tests;
 mod hot_copies;
@@ -46,7 +45,6 @@ use tercet_net::data_directory::prepare_data_directory;
 use tercet_net::threads::{shorten_time_slice, spawn_runtime};
 use tercet_net::{Listener, Network, Service, clock, disk_trust};
 use tokio::runtime::{Builder, Handle};
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
@@ -109,7 +107,7 @@ fn read_clock() -> Time {
     Time(clock::read_monotonic_ns())
 }
 
-/// Runs a storage node until SIGTERM, or until its disk fails. Killing the process is a safe way to stop it.
+/// Runs a storage node until its disk fails. Killing the process is a safe way to stop it.
 pub fn run(config: StorageConfig) -> anyhow::Result<()> {
     Builder::new_current_thread().enable_all().build()?.block_on(run_server(config))
 }
@@ -197,12 +195,7 @@ async fn run_server(config: StorageConfig) -> anyhow::Result<()> {
     tokio::spawn(lease::send_reports(server.clone()));
     tracing::info!(node = %server.node.id(), address = server.config.node.listen, "storage node started");
 
-    let mut termination = signal(SignalKind::terminate())?;
     tokio::select! {
-        _ = termination.recv() => {
-            final_mark::store_final_mark(&server).await;
-            Ok(())
-        }
         Some(error) = fatal_error_receiver.recv() => {
             Err(error).context("stopping, because the state of the disk is unknown")
         }
@@ -220,10 +213,7 @@ async fn register_disk(
 ) -> anyhow::Result<(NodeId, StorageRegistration)> {
     let (zone, address) = (&config.node.zone, config.node.advertised_address());
     let registration = disk.build_registration(zone, address, Incarnation(rand::random()));
-    let (id, recorded_mark) = controller.register_storage(registration).await?;
-    if let Some(mark) = final_mark::find_final_mark(&controller.get_topology(), id) {
-        disk.compare_final_mark(mark);
-    }
+    let (_, recorded_mark) = controller.register_storage(registration).await?;
     match &config.accept_data_loss {
         Some(name) if *name == disk.format_boot_name(recorded_mark) => {
             tracing::warn!("accepting data loss in this start");

@@ -1,26 +1,19 @@
 //! A loss of power after which one machine stays down.
 
 use std::fs;
-use std::path::PathBuf;
 
 use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, NodeIndex, Role, wait_for_value};
 
 use crate::support::{run_failing_command, wait_for_status, wait_until_healthy};
 
-/// The files in which the running `nodes` keep their marks, and which a reboot erases.
-fn list_mark_files(cluster: &Cluster, nodes: &[NodeIndex]) -> Vec<PathBuf> {
-    let descriptors = (nodes.iter()).flat_map(|&node| {
-        fs::read_dir(format!("/proc/{}/fd", cluster.node(node).pid)).unwrap().flatten()
-    });
-    let paths = descriptors.filter_map(|entry| fs::read_link(entry.path()).ok());
-    paths.filter(|path| path.starts_with("/dev/shm")).collect()
-}
-
 /// Kills every node, and erases what they keep in the machine's memory.
 fn cut_power(cluster: &Cluster) {
-    let nodes = Vec::from_iter(0..cluster.nodes().len());
-    let paths = list_mark_files(cluster, &nodes);
-    cluster.kill_nodes(&nodes);
+    let descriptors = (cluster.nodes().iter())
+        .flat_map(|node| fs::read_dir(format!("/proc/{}/fd", node.pid)).unwrap().flatten());
+    let mut paths =
+        Vec::from_iter(descriptors.filter_map(|entry| fs::read_link(entry.path()).ok()));
+    paths.retain(|path| path.starts_with("/dev/shm"));
+    cluster.kill_nodes(&Vec::from_iter(0..cluster.nodes().len()));
     paths.iter().for_each(|path| _ = fs::remove_file(path));
 }
 
@@ -102,23 +95,4 @@ fn reboot_beside_a_down_node_needs_no_operator() {
         }
     });
     tercet_testkit::expect_known_failure(outcome);
-}
-
-#[test]
-fn storage_node_that_reboots_in_order_beside_a_down_one_needs_no_operator() {
-    let mut cluster = Cluster::builder().compute_nodes(1).start();
-    wait_until_healthy(&cluster);
-    let [lagging, rebooted, lost] = cluster.find_nodes(Role::Storage).try_into().unwrap();
-    let compute_node = cluster.find_nodes(Role::Compute)[0];
-    cluster.kill(lagging);
-    cluster.connect().call_until_success(["SET", "key", "value"]);
-    cluster.kill_nodes(&[compute_node, lost]);
-    cluster.restart(lagging);
-
-    let paths = list_mark_files(&cluster, &[rebooted]);
-    cluster.terminate(rebooted);
-    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
-    cluster.restart(rebooted);
-    cluster.restart(compute_node);
-    assert_eq!(cluster.connect().call_until_success(["GET", "key"]), "value".into());
 }
