@@ -15,5 +15,6 @@
 
 - Checking the socket when the client closes it fixed only Jedis, which sends a reset. A FIN waits behind the client's unacknowledged request, so it arrives after the retry.
 - Putting a late write in doubt when it executes was not enough: the retry can get the slot first.
+- Counting the 2.5 s from the arrival failed a write behind a `BLPOP` of its own pipeline, in a healthy cluster (`blocked_command_makes_no_write_of_its_pipeline_overdue`).
 
-**Cost.** One system call for a connection that is idle for 1 s after a write. Redisson is recognized by its first `PING`, so another unnamed client that starts so also gets `UNKNOWNOUTCOME` for a write that has waited for 2.5 s.
+**Cost.** One system call for a connection that is idle for 1 s after a write. Redisson is recognized by its first `PING`, so another unnamed client that starts so also gets `UNKNOWNOUTCOME` for a write that has waited for 2.5 s, as in `CLIENT PAUSE` or on an overloaded slot.

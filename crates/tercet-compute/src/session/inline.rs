@@ -126,7 +126,6 @@ impl Batch {
             .then(|| RequestHasher::hash_command(slot, spec, arguments));
         if request.is_some_and(|request| {
             node.ownership.doubts.refuses_write(request, false, self.arrival.monotonic)
-                || state.is_write_overdue(self.arrival.monotonic)
                 || state.repeats_empty_reply(request, self.now.monotonic)
         }) || (is_inline_write
             && !state.try_order_write(slot, spec, arguments, self.now.monotonic))
@@ -149,7 +148,7 @@ impl Batch {
             return fetch.map(Dispatch::FetchPending);
         }
         request.inspect(|&request| {
-            state.report_write(request, self.arrival.monotonic, self.now.monotonic)
+            state.report_write(request, self.now.monotonic, self.now.monotonic)
         });
         state.track_keys(&mut execution, spec, arguments);
         let duration = self.end_command();

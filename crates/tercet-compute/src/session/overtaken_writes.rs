@@ -85,7 +85,7 @@ impl SessionState {
     #[cold]
     pub(super) fn check_replica_write(&mut self, spec: &CommandSpec, slot: Slot) -> CommandResult {
         match is_write(spec) && must_redirect_to_primary(&self.borrow_pipeline().1, slot) {
-            true => Err(make_self_redirect(self.node, slot).into()),
+            true => Err(self.refuse_slot(slot, make_self_redirect(self.node, slot).into())),
             false => Ok(()),
         }
     }

@@ -37,6 +37,9 @@ pub(crate) async fn run_request_rounds(node: &'static Node) {
                 if client.has_undelivered_writes.load(Relaxed) {
                     let mut writes = client.undelivered_writes.lock();
                     undelivered.extend(writes.list_renewals(now));
+                    if client.block_state.load() == BlockState::Blocked {
+                        writes.set_reply_deadline(None);
+                    }
                     let mut overdue = writes.take_overdue_writes(now);
                     let is_lost = || has_unacknowledged_output(client.endpoints.file_descriptor);
                     overdue.extend(writes.take_lost_replies(now, is_lost));
@@ -117,27 +120,28 @@ impl SessionState {
 
     /// Call under the slot's lock, before the write's record is appended.
     #[inline]
-    pub(super) fn report_write(&self, request: RequestDigest, arrival: Time, now: Time) {
+    pub(super) fn report_write(&self, request: RequestDigest, start_time: Time, now: Time) {
         self.node.ownership.replicator.report_request(request);
         let mut writes = self.client.undelivered_writes.lock();
         writes.record_write(request, now);
         self.client.has_undelivered_writes.store(true, Relaxed);
-        writes.set_reply_deadline(self.find_reply_deadline(arrival));
+        writes.set_reply_deadline(self.find_reply_deadline(start_time));
     }
 
     /// When the library is about to repeat the current write on another connection, without closing this one.
+    /// It counts from the dispatch, since a wait behind the connection's own requests causes no timeout.
     #[inline]
-    fn find_reply_deadline(&self, arrival: Time) -> Option<Time> {
+    fn find_reply_deadline(&self, start_time: Time) -> Option<Time> {
         let can_block = |spec: &CommandSpec| spec.flags.contains(CommandFlags::BLOCKING);
         let has_deadline = self.client.get_profile().repeats_without_closing
             && !self.client.find_last_command().is_some_and(can_block);
-        has_deadline.then(|| arrival + MAX_REPLY_DELAY)
+        has_deadline.then(|| start_time + MAX_REPLY_DELAY)
     }
 
     /// Such a write must not start, because its retry may have executed.
     #[inline]
-    pub(super) fn is_write_overdue(&self, arrival: Time) -> bool {
-        self.find_reply_deadline(arrival).is_some_and(|deadline| deadline <= read_time())
+    fn is_write_overdue(&self) -> bool {
+        self.find_reply_deadline(self.start_time).is_some_and(|deadline| deadline <= read_time())
     }
 
     /// Call for the `commands` of an operation that may write to `slot`, with the result of its `admission`.
@@ -152,8 +156,8 @@ impl SessionState {
             return admission;
         }
         let arrival = self.arrival.monotonic;
-        if admission.is_ok() && self.is_write_overdue(arrival) {
-            // The rest of the pipeline is overdue too, but later input can hide that.
+        if admission.is_ok() && self.is_write_overdue() {
+            // The library may have repeated the rest of the pipeline too.
             self.client.request_close();
             let message = format!(
                 "The write was not executed, because it has waited for over {MAX_REPLY_DELAY:?}, and the client library may have repeated it"
@@ -167,11 +171,11 @@ impl SessionState {
         let (request, ownership) = (hasher.finish(slot), &self.node.ownership);
         let is_transaction = self.client.find_last_command().is_some_and(is_exec);
         if !ownership.doubts.refuses_write(request, is_transaction, arrival) {
-            return admission.inspect(|_| self.report_write(request, arrival, read_time()));
+            return admission.inspect(|_| self.report_write(request, self.start_time, read_time()));
         }
         ownership.doubts.record_refusal(request);
         // The refusal can be lost like any reply, and the library then repeats the write again.
-        self.report_write(request, arrival, read_time());
+        self.report_write(request, self.start_time, read_time());
         admission.and(Err(self.pipeline.refuse_repeated_write(slot)))
     }
 }

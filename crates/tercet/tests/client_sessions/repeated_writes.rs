@@ -326,3 +326,18 @@ fn killed_connection_is_not_reset_by_further_input() {
         is_in_time
     });
 }
+
+#[test]
+fn blocked_command_makes_no_write_of_its_pipeline_overdue() {
+    let cluster = start_single_node();
+    let mut client = Client::connect_to_owner(&cluster, "a");
+    client.assert_replies("PING", "+PONG");
+    client.send("INCR a\nXREAD BLOCK 3000 STREAMS {a}empty $\nEVAL 'return redis.call(\"INCR\", KEYS[1])' 1 a");
+    let replies = [(); 3].map(|()| client.receive());
+    assert_eq!(
+        replies.each_ref().map(|reply| reply.as_integer()),
+        [Some(1), None, Some(2)],
+        "{replies:?}"
+    );
+    connect_redis_py(&cluster, "a").assert_replies("INCR a", "3");
+}
