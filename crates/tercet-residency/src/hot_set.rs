@@ -13,7 +13,8 @@ const MAX_IDLE_SECONDS: u64 = 300;
 /// A new key displaces only a listed one that has been idle for this much longer. Each change costs the
 /// successor a disk read, and under a skewed load most recently used keys are not used again soon.
 const MAX_HOLD_SECONDS: u64 = 60;
-/// A short list has a shorter hold, in which it could be read again at this rate.
+/// A short list has a shorter hold, in which it could be read again at this rate. Without any,
+/// equally idle keys would displace each other as their ranks are rounded.
 const MIN_CHANGES_PER_SECOND: u64 = 100;
 /// A miss costs one disk read whatever the key's size, so keys above this size rank lower in proportion.
 const MIN_RANKED_BYTES: f32 = 4096.0;
@@ -42,7 +43,8 @@ pub(crate) struct HotSetBuilder {
 impl HotSetBuilder {
     /// `old_key_count` is the length of all of the last lists.
     pub fn new(old_key_count: usize) -> Self {
-        let hold_seconds = (old_key_count as u64 / MIN_CHANGES_PER_SECOND).min(MAX_HOLD_SECONDS);
+        let hold_seconds =
+            (old_key_count as u64 / MIN_CHANGES_PER_SECOND).clamp(1, MAX_HOLD_SECONDS);
         Self { candidates: Vec::new(), max_rank: u16::MAX, hold_seconds }
     }
 
@@ -156,6 +158,15 @@ mod tests {
     #[test]
     fn key_enters_with_its_second_use_and_stays_until_it_is_idle() {
         assert_eq!(select_keys(&[1, 2], [(0, false), (0, false), (301, true)], 100), [1]);
+    }
+
+    #[test]
+    fn equally_idle_keys_do_not_displace_each_other() {
+        let mut prefixes = vec![1];
+        for idle_seconds in 0..MAX_IDLE_SECONDS {
+            prefixes = select_keys(&prefixes, [(idle_seconds, true); 2], 1);
+            assert_eq!(prefixes, [1], "idle_seconds {idle_seconds}");
+        }
     }
 
     #[test]

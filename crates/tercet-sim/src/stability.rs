@@ -29,7 +29,6 @@ impl Simulation {
             .collect();
         self.controller.apply_commands(&mut self.context, commands);
         self.context.network.loss_probability = 0.0;
-        self.context.network.loss_probability = 0.0;
         let start_time = self.context.now;
         let (mut stable_time, mut slots) = (start_time, self.topology().slots.clone());
         let mut read_count = self.context.statistics.data_reads;
