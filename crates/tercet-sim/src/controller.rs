@@ -147,6 +147,10 @@ impl Session {
         }
     }
 
+    pub fn has_pending_command(&self) -> bool {
+        !self.pending_commands.is_empty()
+    }
+
     pub fn submit_command(&mut self, context: &mut Context, command: ClientCommand) {
         self.last_command_id += 1;
         self.send(context, Packet::Command(self.last_command_id, Box::new(command.clone())));

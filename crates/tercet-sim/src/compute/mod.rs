@@ -97,16 +97,32 @@ pub struct ComputeProcess {
     tick_count: u128,
 }
 
+fn build_registration(
+    context: &Context,
+    host: HostId,
+    incarnation: Incarnation,
+) -> ComputeRegistration {
+    let zone = ZONE_NAMES[context.hosts[host].zone].to_owned();
+    ComputeRegistration { zone, address: host.to_string(), bus_address: String::new(), incarnation }
+}
+
 impl ComputeProcess {
+    /// As the real client does after a delayed registration of an earlier process.
+    fn renew_registration(&mut self, context: &mut Context) {
+        let entry = self.session.topology.compute_nodes.get(&self.node);
+        if entry.is_some_and(|entry| entry.incarnation != self.incarnation)
+            && !self.session.has_pending_command()
+        {
+            let registration = build_registration(context, self.host, self.incarnation);
+            let previous_node = Some(self.node);
+            let command = ClientCommand::RegisterCompute { registration, previous_node };
+            self.session.submit_command(context, command);
+        }
+    }
+
     pub fn start(context: &mut Context, config: &Config, host: HostId) -> Self {
         let incarnation = Incarnation(context.random.random());
-        let zone = ZONE_NAMES[context.hosts[host].zone].to_owned();
-        let registration = ComputeRegistration {
-            zone,
-            address: host.to_string(),
-            bus_address: String::new(),
-            incarnation,
-        };
+        let registration = build_registration(context, host, incarnation);
         let read_mode = config
             .get_machine(context, host)
             .map_or(ReadMode::Quorum, |host| ReadMode::Zone { host });
@@ -222,6 +238,7 @@ impl ComputeProcess {
         if Some(socket) == self.session.socket {
             if let Some(Ok(CommandOutput::Registered { node, .. })) =
                 self.session.handle_packet(packet)
+                && self.lifecycle.is_none()
             {
                 self.start_lifecycle(context, node);
                 self.send_report(context);
@@ -231,6 +248,7 @@ impl ComputeProcess {
                 lifecycle.handle_topology(topology, |range| config.iter_sampled_slots(range));
                 self.update_links(context);
                 self.report_unsampled_slots(context, config);
+                self.renew_registration(context);
             }
         } else if self.replica_reads.has_socket(socket) {
             self.handle_index_packet(context, socket, packet);
