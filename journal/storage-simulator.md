@@ -74,3 +74,5 @@ It found [a cluster-wide outage](fixes/old-disk-starts-recovery.md), and two way
 
 **Wrong guesses.** That a key which exists at two LSNs stayed between them: one record can flush and write it. That a list counts once it is read: it counts when its listing ends.
 That each hot key must be held: with thresholds of 32 bytes, a read finds keys large that no listing does. That a valid lease shows service: a lost packet ends it briefly, so the loss of packets now ends with the faults.
+
+**Open.** Of 38,000 seeds, one still fails the check of discarded keys. In seed 207181 a range gets three assignments within 130 ms, and one followed table is dropped as diverged, so its slot is served cold. Whether the table or the check is wrong is unknown.
