@@ -97,8 +97,8 @@ impl TestSlot {
     }
 }
 
-/// Checks each command's estimate, reply and record. Returns those that exceeded [`MAX_INLINE_TIME`].
-fn find_slow_commands(length: usize) -> BTreeMap<&'static str, Duration> {
+/// Checks each command's estimate, reply and record. Returns those that exceeded `max_time`.
+fn find_slow_commands(length: usize, max_time: Duration) -> BTreeMap<&'static str, Duration> {
     let (mut slot, mut slow_commands) = (TestSlot::new(), BTreeMap::new());
     slot.get_reply("sadd small 7 8 9");
     slot.get_reply("setrange w 10000 v");
@@ -117,22 +117,36 @@ fn find_slow_commands(length: usize) -> BTreeMap<&'static str, Duration> {
         slot.get_reply("del d");
         let (is_inline, duration) = slot.execute_inline(command);
         assert!(is_inline || !is_cheap, "{command} is estimated to be expensive");
-        slow_commands.extend((duration >= MAX_INLINE_TIME).then_some((command, duration)));
+        slow_commands.extend((duration >= max_time).then_some((command, duration)));
     }
     assert_eq!(untested_names, BTreeSet::new(), "these commands need a case");
     slow_commands
 }
 
+/// A command that visits every element takes 10 ns or more for most types. Other load can only add to a
+/// thread's CPU time, so a command counts only if it is slow in every pass.
 #[test]
 fn cheap_commands_reply_and_log_little_for_large_keys() {
-    find_slow_commands(200_000);
+    let run_pass = || find_slow_commands(200_000, Duration::from_nanos(10) * 200_000);
+    let mut slow_commands = run_pass();
+    for _ in 0..3 {
+        if !slow_commands.is_empty() {
+            let repeated_commands = run_pass();
+            slow_commands.retain(|command, _| repeated_commands.contains_key(command));
+        }
+    }
+    assert_eq!(slow_commands, BTreeMap::new());
 }
 
 #[test]
 #[ignore = "a benchmark, which needs a quiet machine, minutes and 5 GB of memory"]
 fn benchmark_cheap_commands_on_large_keys() {
     for length in [1_000_000, 10_000_000] {
-        assert_eq!(find_slow_commands(length), BTreeMap::new(), "with {length} elements");
+        assert_eq!(
+            find_slow_commands(length, MAX_INLINE_TIME),
+            BTreeMap::new(),
+            "with {length} elements"
+        );
     }
 }
 
