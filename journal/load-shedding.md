@@ -130,3 +130,26 @@ Other libraries get this error at once. For these two its last byte waits 50 ms,
 | Reply at once, and refuse what follows within 50 ms | The next input is usually another caller's, from the pool. It would be refused too, and then wait, so the connection is held all the same |
 | The same, but let later reads execute | With a fifth writes, that postpones the wait by five requests, and gives it to a caller whose slot is healthy |
 | Take input under 512 bytes that ends with a request for a whole pipeline | redis-py sends a large command with a system call of its own, and go-redis's buffer size is a setting. The rest of such a pipeline would execute, and be repeated |
+
+## All servers on one core
+
+Three nodes of each role shared one core, and the generator had another. `tercet-bench compare --population --players 3000 --surge 6 --connections 3000 --timeout 1s` gave these figures on a machine with a load average above 100, which took a part of both cores.
+
+| Case | Capacity per second | Goodput, % | Failures after the surge |
+|---|---|---|---|
+| All data resident | 45,000 | 74 | For 2 s |
+| The same, with pipelines of 16 | 143,000 | 84 | For 3 s |
+| `--memory-percent 5 --online-percent 100` | 3,100 to 6,200 | 86, 125, 71, 71 | For 5 to 12 s |
+
+The collapse to 10% that an independent test had seen did not occur, but 80% is not reached reliably. In the first case no request waited long enough to be shed.
+In the last, the core is still full at half of the capacity, so the backlog drains slowly. The evictors take a quarter of it at any load. They lock every slot in each round, and these nodes had only about 3 MB each. That was not changed.
+
+## A pipeline that fills the receive window
+
+If the window ends exactly between two requests, the start of a long pipeline looks like a whole one, and all of it can be refused. None of these was built:
+
+| Option | Why not |
+|---|---|
+| Execute any input of several requests above 32 KiB | Pipelines of 32 to 128 KiB would no longer be shed, which harms more than a rare refusal |
+| Ask for `tcpi_rcv_wnd` before the read | It needs Linux 6.2, and a system call for each refusal |
+| Wait a round trip for further input before refusing | It is exact only for nearby clients, and delays each refusal of a large write, which is nearly late already |

@@ -90,6 +90,21 @@ KEYS, commands with large results and reads of evicted keys. As many more did no
 | Three compute nodes, 10 minutes | 778 of 1,024 MiB | 1,271 of 2,048 | 37 of 512 | None |
 | One compute node, strings of 420 MB | 10,931 of 16,384 | 2,048 of 2,048 | | [All storage nodes](fixes/storage-copies-large-strings.md), during the set-up |
 | After that fix: strings of 100 MiB, requests of 507 MB, 7 minutes | 12,368 of 16,384 | 3,236 of 3,548 | 32 of 512 | None |
+| After that fix: three compute nodes, 30 minutes, 29 crashes | 800 of 1,024 | 1,367 of 2,048 | 35 of 512 | None |
+
+The peaks are resident sizes. The load is a script outside the project; `memory_limit.rs` has a shorter one, for a compute node only.
+
+## The estimate with a small `--max-memory`
+
+200 writers of 120 KB exceed the estimate of 196 MiB for `--max-memory 50MB`. We guessed that a smaller default for the connections' budget would meet it. Four runs each:
+
+| `--max-client-memory` | Peak, MiB |
+|---|---|
+| 128 MB, about the default | 305 to 319 |
+| 32 MB | 237 to 245 |
+| 8 MB | 205 to 226 |
+
+Even 8 MB misses it, and would lower the limits of replies and scripts too, so the default stays. The estimate is for small requests, and `--total-memory` is the bound.
 
 ## Open
 

@@ -92,7 +92,11 @@ impl SessionState {
             let (pipeline, host) = self.borrow_pipeline();
             let (reason, interval) =
                 pipeline.decide_wait(&host, &mut wait, slot, obstacle, read_time())?;
-            wait_for_wakeup(interval).await;
+            let waiting_time = ticket.as_ref().map(|_| read_time().duration_since(self.start_time));
+            wait_for_wakeup(
+                waiting_time.map_or(interval, |time| lengthen_interval(interval, time)),
+            )
+            .await;
             // The oldest request executes first, so it is the one that must still be in time. A command
             // on several slots may have executed in part.
             let is_queue_long = self.operation_scope == Some(SlotScope::One(slot))
@@ -200,6 +204,13 @@ pub(super) fn make_disconnection_error() -> CommandError {
     Refusal::Disconnected.into()
 }
 
+/// A ticket is woken for its turn, so its interval only bounds the delay of a refusal. Thousands of
+/// waiters with a short one would take much of the time of the slot's commands.
+fn lengthen_interval(interval: Duration, waiting_time: Duration) -> Duration {
+    const MAX_INTERVAL: Duration = Duration::from_millis(200);
+    interval.max((waiting_time / 4).min(MAX_INTERVAL))
+}
+
 /// Completes when the task is next woken, for any reason, or after `timeout`.
 async fn wait_for_wakeup(timeout: Duration) {
     let mut timer = pin!(tokio::time::sleep(timeout));
@@ -209,4 +220,19 @@ async fn wait_for_wakeup(timeout: Duration) {
         false => timer.as_mut().poll(context),
     })
     .await;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn waiter_for_a_lock_checks_seldom_once_it_has_waited_long() {
+        let add_interval =
+            |&time: &Duration| Some(time + lengthen_interval(TIMEOUT_CHECK_INTERVAL, time));
+        let times = std::iter::successors(Some(Duration::ZERO), add_interval);
+        let times = Vec::from_iter(times.take_while(|time| time.as_secs() < 2));
+        assert_eq!(times[5], Duration::from_millis(100), "short timeouts need precise refusals");
+        assert!(times.len() <= 25, "{} checks", times.len());
+    }
 }
