@@ -45,6 +45,12 @@ A write's MOVED takes one more round trip between two nodes. For a minute after 
 - A slot that left and returned within 150 ms failed a write behind one that its caller had awaited. A node now forgets its writes when it gets the slot again.
 - After a third redirect, only the order on the last connection was known. A report now also has the position of the write's first redirect.
 
+Independent testing (model-run) then found three more:
+
+- Reports had no limit, and 300,000 redirects per second added 500 MiB. They now share 32 MiB with the recorded writes.
+- Lettuce can follow a MOVED for every command. The report of its recurring `EXPIRE` expired after 6 s, so that one looked like a later write. Each equal report now renews it.
+- The writes of the 150 ms before a redirect counted as later ones for all libraries. In moves without a pause, that failed 200 awaited writes of Lettuce. Now they count only for the libraries that divide a pipeline.
+
 ## What remains
 
 - **Equal writes.** 1,000 `INCR` of a divided pipeline can still get their replies out of order. The stored value is right, and nothing tells the retries from new calls.

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tercet_log::{Incarnation, Time};
 use tercet_net::{Connection, Service};
 use tercet_pipeline::RedirectReport;
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::mpsc::{Receiver, Sender, channel};
 use tokio::time::timeout;
 
 use super::Node;
@@ -19,6 +19,8 @@ use crate::config::split_address;
 use crate::replication::{REQUEST_REPORT_VERSION, read_time};
 
 const MAX_BATCH_SIZE: usize = 16_384;
+/// Further reports for a slow node are lost.
+const MAX_QUEUED_COUNT: usize = 4 * MAX_BATCH_SIZE;
 /// The sender closes a connection after this long without a report.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -36,7 +38,7 @@ type QueuedReport = (RedirectReport, Time, Arc<ReportTicket>);
 
 /// The queue of the task that sends to each process.
 #[derive(Default)]
-pub(crate) struct ReportQueues(Mutex<BTreeMap<Incarnation, UnboundedSender<QueuedReport>>>);
+pub(crate) struct ReportQueues(Mutex<BTreeMap<Incarnation, Sender<QueuedReport>>>);
 
 impl Node {
     /// `target` is the host and port of the MOVED.
@@ -57,11 +59,11 @@ impl Node {
         } else if self.network.get_cluster_version() >= REQUEST_REPORT_VERSION {
             let mut queues = self.get_report_queues().0.lock();
             let queue = queues.entry(peer.incarnation).or_insert_with(|| {
-                let (sender, receiver) = unbounded_channel();
+                let (sender, receiver) = channel(MAX_QUEUED_COUNT);
                 tokio::spawn(self.run_sender(peer.incarnation, peer.bus_address.clone(), receiver));
                 sender
             });
-            _ = queue.send((report, now, get_ticket()));
+            _ = queue.try_send((report, now, get_ticket()));
         }
     }
 
@@ -73,7 +75,7 @@ impl Node {
         &self,
         incarnation: Incarnation,
         address: String,
-        mut queue: UnboundedReceiver<QueuedReport>,
+        mut queue: Receiver<QueuedReport>,
     ) {
         let (mut connection, mut batch) = (None, Vec::new());
         loop {

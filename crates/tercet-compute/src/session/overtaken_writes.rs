@@ -150,7 +150,12 @@ impl SessionState {
             client.report_ticket.lock().get_or_insert_with(create_ticket).clone()
         };
         for &request in requests {
-            let mut report = self.pipeline.make_redirect_report(request, connection_id, now);
+            let mut report = self.pipeline.make_redirect_report(
+                client.get_profile(),
+                request,
+                connection_id,
+                now,
+            );
             if let Some(writes) =
                 self.node.ownership.recoveries.recent_writes.lock_slot(request.slot, now)
             {

@@ -23,6 +23,9 @@ use crate::{Callers, ClientProfile, Host, PipelineState, RequestHasher};
 /// A MOVED is sent after this long, even if its target has not confirmed the [`RedirectReport`].
 pub const REDIRECT_REPORT_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// A library can send the later part of a divided pipeline this much earlier.
+const DIVISION_MARGIN: Duration = Duration::from_millis(150);
+
 /// The order of a redirect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Position {
@@ -47,7 +50,7 @@ pub struct RedirectReport {
     position: Position,
     /// That of the write's first redirect, if this node has had its report.
     first_position: Position,
-    /// The write has reached the redirecting node at most this long ago.
+    /// No write that its client has issued later was sent longer ago.
     pub age: Duration,
     is_pipelined: bool,
 }
@@ -133,17 +136,22 @@ impl PipelineState {
     /// would seem to have overtaken the others.
     pub fn make_redirect_report(
         &mut self,
+        profile: &ClientProfile,
         request: RequestDigest,
         connection_id: u64,
         now: Time,
     ) -> RedirectReport {
         self.overtaking.report_count += 1;
+        // For other libraries, an earlier write is one that its caller may have awaited.
+        let divides_pipelines =
+            profile.failover_retry.uses_random_nodes || profile.callers == Callers::One;
+        let margin = if divides_pipelines { DIVISION_MARGIN } else { Duration::ZERO };
         let position = Position { connection_id, sequence_number: self.overtaking.report_count };
         RedirectReport {
             request,
             position,
             first_position: position,
-            age: now.duration_since(self.route.backlog.get_send_time()),
+            age: now.duration_since(self.route.backlog.get_send_time()) + margin,
             is_pipelined: self.overtaking.is_pipelined,
         }
     }

@@ -7,14 +7,11 @@ use tercet_log::Time;
 use tercet_log::message::RequestDigest;
 
 use super::{KeyedWrite, RedirectReport, WriteRoute, Writer, subtract_duration};
-use crate::PARK_TIMEOUT;
 
 /// A library follows a redirect within this time.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A report or a tunnel arrives within this time of the write that has overtaken its own.
 const WRITE_LIFETIME: Duration = Duration::from_millis(500);
-/// A library can send the later part of a divided pipeline first, and a report can wait in its socket.
-const REDIRECT_MARGIN: Duration = PARK_TIMEOUT;
 /// For a library that writes to its sockets in any order. A tunnel is compared with all clients of its host, so this is short.
 const TUNNEL_MARGIN: Duration = Duration::from_millis(2);
 const MIN_PURGE_COUNT: usize = 16;
@@ -24,6 +21,8 @@ struct Redirect {
     /// A write from this time on may be a later one.
     start_time: Time,
     report_time: Time,
+    /// That of the last equal write.
+    last_report_time: Time,
     /// No write with its digest has come yet.
     is_pending: bool,
     /// Equal writes have been seen, so its position is unknown.
@@ -56,19 +55,23 @@ pub struct SlotWrites {
     watch_times: HashMap<RequestDigest, Time>,
     /// The number of entries after the last purge.
     retained_count: usize,
+    /// An earlier report may follow one that was discarded, whose retry would seem to have overtaken it.
+    complete_time: Time,
 }
 
 impl SlotWrites {
     pub fn add_report(&mut self, report: RedirectReport, now: Time) {
         self.purge_if_doubled(now);
-        let has_equal_write = self.has_equal_write(report.request, now);
+        let is_pending = now >= self.complete_time && !self.has_equal_write(report.request, now);
         let redirect = self.redirects.entry(report.request).or_insert(Redirect {
             report,
-            start_time: subtract_duration(now, report.age.saturating_add(REDIRECT_MARGIN)),
+            start_time: subtract_duration(now, report.age),
             report_time: now,
-            is_pending: !has_equal_write,
+            last_report_time: now,
+            is_pending,
             is_ambiguous: false,
         });
+        redirect.last_report_time = now;
         // A write that is redirected again keeps its first position.
         redirect.is_ambiguous |= report.follows(&redirect.report).is_none();
     }
@@ -171,6 +174,18 @@ impl SlotWrites {
         self.watch_times.get(&host_digest).is_some_and(|&time| now < time + RETRY_TIMEOUT)
     }
 
+    pub fn estimate_size_bytes(&self) -> usize {
+        self.redirects.capacity() * size_of::<(RequestDigest, Redirect)>()
+            + self.writes.capacity() * size_of::<(Subject, ExecutedWrite)>()
+            + self.watch_times.capacity() * size_of::<(RequestDigest, Time)>()
+    }
+
+    /// Call if the node lacks memory for the reports and writes. No write that they concern is refused.
+    pub fn discard_entries(&mut self, now: Time) {
+        (self.redirects, self.writes, self.retained_count) = Default::default();
+        self.complete_time = now + RETRY_TIMEOUT;
+    }
+
     fn purge_if_doubled(&mut self, now: Time) {
         if self.redirects.len() + self.writes.len() >= MIN_PURGE_COUNT.max(2 * self.retained_count)
         {
@@ -180,7 +195,7 @@ impl SlotWrites {
 
     pub fn purge_old_entries(&mut self, now: Time) {
         // Without its report, a retry would seem to have overtaken the rest of its pipeline.
-        self.redirects.retain(|_, redirect| now < redirect.report_time + 2 * RETRY_TIMEOUT);
+        self.redirects.retain(|_, redirect| now < redirect.last_report_time + 2 * RETRY_TIMEOUT);
         let checked = self.redirects.values().filter(|redirect| redirect.is_checked(now));
         let start_times = checked.map(|redirect| redirect.start_time);
         let min_time = start_times.fold(subtract_duration(now, WRITE_LIFETIME), Time::min);
@@ -217,7 +232,10 @@ mod tests {
         for step in steps {
             let words = Vec::from_iter(step.trim_end_matches(';').split(' '));
             let number: u64 = words[1].parse().unwrap();
-            if words[0] == "wait" {
+            if words[0] == "discard" {
+                writes.discard_entries(now);
+                continue;
+            } else if words[0] == "wait" {
                 now = now + Duration::from_millis(number);
                 writes.purge_old_entries(now);
                 continue;
@@ -233,7 +251,10 @@ mod tests {
             let writer =
                 connection.find_writer(profile, number, Ipv4Addr::LOCALHOST.into()).unwrap();
             if words[0] == "redirect" {
-                writes.add_report(connection.make_redirect_report(write.request, number, now), now);
+                writes.add_report(
+                    connection.make_redirect_report(profile, write.request, number, now),
+                    now,
+                );
             } else if writes.is_overtaken(writer, &write, now) {
                 writes.record_refusal(&write);
                 refusals.push(words[2..].join(" "));
@@ -261,6 +282,32 @@ mod tests {
             collect_refusals("GlidePy", &steps).len()
         };
         assert_eq!(["wait 140", "wait 160"].map(collect), [1, 0]);
+    }
+
+    #[test]
+    fn awaited_write_is_not_refused_if_its_library_divides_no_pipeline() {
+        let steps = ["send 1 SET a 1", "wait 1", "redirect 0 SET a 2", "send 1 SET a 2"];
+        assert!(collect_refusals("Lettuce", &steps).is_empty());
+    }
+
+    #[test]
+    fn write_that_is_redirected_again_and_again_overtakes_nothing() {
+        let expire = ["redirect 0 EXPIRE a 9", "send 1 EXPIRE a 9"];
+        let last_steps = ["wait 1", "redirect 0 SET a 1", "send 1 SET a 1"];
+        let steps = [&expire[..], &["wait 5999"], &expire, &last_steps].concat();
+        assert!(collect_refusals("GlidePy", &steps).is_empty());
+    }
+
+    #[test]
+    fn discarded_report_causes_no_refusal() {
+        let steps = [
+            "redirect 0 SET a 1",
+            "discard 0",
+            "redirect 0 SET a 2",
+            "send 1 SET a 1",
+            "send 1 SET a 2",
+        ];
+        assert!(collect_refusals("ioredis", &steps).is_empty());
     }
 
     #[test]

@@ -31,7 +31,12 @@ impl Session {
             && self.applies(Safeguard::RedirectReports)
         {
             let (digest, now) = (request.to_keyed_write().request, cluster.now);
-            let mut report = self.pipeline.make_redirect_report(digest, self.connection_id, now);
+            let mut report = self.pipeline.make_redirect_report(
+                &self.connection.profile,
+                digest,
+                self.connection_id,
+                now,
+            );
             self.borrow_writes(cluster, request).add_first_position(&mut report, now);
             let writes = &cluster.get_slot(request.slot).recent_writes[usize::from(port)];
             writes.borrow_mut().add_report(report, now);
