@@ -17,7 +17,7 @@ Those of ioredis and GLIDE stay for their order, and that of redis-rs for its WA
 | One watermark for the node's delivered replies | Rejected on reading. One pipeline that ends in `BLPOP` holds it back for all clients. Renewing the digests of stalled connections costs only those |
 | Refuse every match for some seconds | Not needed. It was meant for a pipeline that is repeated twice, but a refusal counts as an executed write, so the library gets no retryable error beside it. It would stop `INCR visits` for those seconds |
 | The client's address in the digest | Left out without a measurement. A proxy or NAT can give the retry another one |
-| Guard every client | Not done. A client without a name or handshake looks like `redis-cli` or a tool, which repeats nothing. phpredis therefore stays exposed |
+| Guard every client | Tried, not kept. With `repeats_unanswered_writes` in the unnamed profile, the phpredis model failed 0 of 500 seeds instead of 1, and 52 selected session tests passed. But such a client looks like `redis-cli` or a tool, which repeats nothing and would pay for the digests and get false refusals. phpredis therefore stays exposed |
 
 Whole arguments are hashed. A script counts by its SHA-1, since `EVAL` follows `NOSCRIPT`.
 

@@ -227,16 +227,15 @@ impl RedirectedConnection {
         may_write: bool,
         now: Time,
     ) -> bool {
+        let must_await_old_connection = self.must_await_old_connection(node, request, now);
         if self.may_repeat_late {
-            node.remove_old_reads(now);
             self.is_late_retry |=
                 node.overtaken_reads.remove(&(self.address, request.to_vec())).is_some();
             self.may_repeat_late = self.is_late_retry
                 || node.has_overtaken_reads(self.address)
                 || !self.expected_reads.is_empty();
         }
-        self.must_await_old_connection(node, request, now)
-            || (may_write && self.must_await_read(node, slot, now))
+        must_await_old_connection || (may_write && self.must_await_read(node, slot, now))
     }
 
     /// Call when a request is dispatched. Fails if it is a retry that would see a later write.
