@@ -96,6 +96,8 @@ fn replica_port_redirects_a_write_of_glide_after_a_takeover() {
     cluster.connect().call_until_success(["SET", "a", "1"]);
     let owner = cluster.node(cluster.find_owner("a"));
     let address = owner.get_flag("--replica-listen").unwrap();
-    let mut client = Client::connect(address).set_library("GlidePy", "9");
-    client.assert_replies("SET a 2\nGET a", &format!("-MOVED 15495 {} | '1'", owner.address));
+    let connect = || Client::connect(address).set_library("GlidePy", "9");
+    let redirect = format!("-MOVED 15495 {}", owner.address);
+    connect().assert_replies("SET a 2\nGET a", &format!("{redirect} | {redirect}"));
+    connect().assert_replies("GET a", "'1'");
 }
