@@ -23,7 +23,6 @@ pub(crate) use self::description::describe_client;
 use crate::client_memory::{ClientMemory, UNCHARGED_BYTES};
 use crate::config::ComputeConfig;
 use crate::forwarding::OutcomeFormat;
-use crate::node::ReportTicket;
 use crate::replica_endpoint::EndpointRole;
 use crate::replication::{ClockReading, read_time};
 use crate::statistics::{Counter, RequestPhase};
@@ -33,6 +32,15 @@ const MAX_EXPECTED_MAILBOX_BYTES: usize = 1 << 20;
 pub(crate) const MAX_MOVE_REPORT_AGE: Duration = Duration::from_secs(5);
 
 pub(crate) type ClientId = u64;
+
+/// Each report of a redirect in one turn of a connection holds this until it is confirmed or lost.
+pub(crate) struct ReportTicket(pub Waker);
+
+impl Drop for ReportTicket {
+    fn drop(&mut self) {
+        self.0.wake_by_ref();
+    }
+}
 
 /// The endpoints of a client's socket.
 #[derive(Clone, Copy)]

@@ -115,7 +115,7 @@ impl ServerContext<'_> {
         if self.session.client.get_profile().probes_for_shard_channels
             && matches!(channels, [] | [b"0"])
         {
-            return Err("this is Redisson's probe for shard channels, which it would lose when a slot moves".into());
+            return Err("this client library would lose its shard channels when a slot moves, so its probe for them is refused".into());
         }
         self.execute_pubsub_numsub(ChannelKind::Shard, channels);
         Ok(())

@@ -29,7 +29,7 @@ use tercet_pipeline::SelfRedirects;
 
 pub(crate) use self::logins::LoginStatus;
 use self::metadata_confirmation::MetadataConfirmation;
-pub(crate) use self::redirect_reports::{ReportQueues, ReportTicket};
+use self::redirect_reports::ReportQueues;
 use crate::acl::AclLog;
 use crate::client_memory::ClientMemory;
 use crate::clients::Clients;
@@ -79,6 +79,7 @@ pub(crate) struct Node {
     pub slots: Arc<Slots>,
     pub slot_history: SlotHistory,
     pub read_indexes: CachePadded<ReadIndexes>,
+    report_queues: ReportQueues,
     pub scan_durations: ScanDurations,
     pub key_counts: KeyCounts,
     pub log_runs: LogRuns,
@@ -136,6 +137,7 @@ impl Node {
             ),
             client_memory: ClientMemory::new(&config),
             read_indexes: Default::default(),
+            report_queues: ReportQueues::default(),
             scan_durations: ScanDurations::default(),
             key_counts: KeyCounts::default(),
             log_runs: LogRuns::default(),

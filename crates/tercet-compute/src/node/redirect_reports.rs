@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::task::Waker;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -15,6 +14,7 @@ use tokio::time::timeout;
 
 use super::Node;
 use super::retry_notices::{MESSAGE_TIMEOUT, NoticeRequest};
+use crate::clients::ReportTicket;
 use crate::config::split_address;
 use crate::replication::{REQUEST_REPORT_VERSION, read_time};
 
@@ -23,15 +23,6 @@ const MAX_BATCH_SIZE: usize = 16_384;
 const MAX_QUEUED_COUNT: usize = 4 * MAX_BATCH_SIZE;
 /// The sender closes a connection after this long without a report.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// Each report of one turn of a connection holds this until it is confirmed or lost.
-pub(crate) struct ReportTicket(pub Waker);
-
-impl Drop for ReportTicket {
-    fn drop(&mut self) {
-        self.0.wake_by_ref();
-    }
-}
 
 /// With the time to which its age refers.
 type QueuedReport = (RedirectReport, Time, Arc<ReportTicket>);
@@ -57,7 +48,7 @@ impl Node {
         if peer.incarnation == self.ownership.incarnation {
             self.ownership.recoveries.recent_writes.add_report(report, now);
         } else if self.network.get_cluster_version() >= REQUEST_REPORT_VERSION {
-            let mut queues = self.get_report_queues().0.lock();
+            let mut queues = self.report_queues.0.lock();
             let queue = queues.entry(peer.incarnation).or_insert_with(|| {
                 let (sender, receiver) = channel(MAX_QUEUED_COUNT);
                 tokio::spawn(self.run_sender(peer.incarnation, peer.bus_address.clone(), receiver));
@@ -65,10 +56,6 @@ impl Node {
             });
             _ = queue.try_send((report, now, get_ticket()));
         }
-    }
-
-    fn get_report_queues(&self) -> &ReportQueues {
-        &self.ownership.recoveries.notices.report_queues
     }
 
     async fn run_sender(
@@ -80,7 +67,7 @@ impl Node {
         let (mut connection, mut batch) = (None, Vec::new());
         loop {
             if timeout(IDLE_TIMEOUT, queue.recv_many(&mut batch, MAX_BATCH_SIZE)).await.is_err() {
-                let mut queues = self.get_report_queues().0.lock();
+                let mut queues = self.report_queues.0.lock();
                 if queue.is_empty() {
                     return drop(queues.remove(&incarnation));
                 }

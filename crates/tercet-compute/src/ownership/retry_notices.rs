@@ -9,7 +9,6 @@ use tercet_log::{NodeId, SLOT_COUNT, Slot, Time};
 use tercet_pipeline::{ClosedWrites, HostRedirects, IntermediarySlots, LoneMulti};
 use tokio::sync::{Notify, watch};
 
-use crate::node::ReportQueues;
 use crate::replication::read_time;
 
 #[derive(Default)]
@@ -26,7 +25,6 @@ pub(crate) struct RetryNotices {
     /// After this time a write need not look at those.
     pub closed_writes_deadline: AtomicCell<Time>,
     pub host_redirects: Mutex<HostRedirects>,
-    pub report_queues: ReportQueues,
     pub has_exited: watch::Sender<bool>,
 }
 

@@ -14,7 +14,7 @@ use tercet_pipeline::{
 use super::host::make_self_redirect;
 use super::retry_window::are_repeatable_scripts;
 use super::{Session, SessionState};
-use crate::node::ReportTicket;
+use crate::clients::ReportTicket;
 use crate::owned_command::OwnedCommand;
 use crate::replication::read_time;
 use crate::slots::Access;

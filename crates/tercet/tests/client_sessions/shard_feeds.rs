@@ -126,7 +126,7 @@ fn redisson_is_kept_from_using_shard_channels_for_its_caches() {
     let cluster = crate::support::start_single_node();
     Client::connect_to_first(&cluster).assert_replies(
         "PING\nPUBSUB SHARDNUMSUB\nPUBSUB SHARDNUMSUB 0\nPUBSUB SHARDNUMSUB news",
-        "+PONG | -ERR this is Redisson's probe... | -ERR this is Redisson's probe... | ['news', 0]",
+        "+PONG | -ERR this client library... | -ERR this client library... | ['news', 0]",
     );
     Client::connect_to_first(&cluster).assert_replies("PUBSUB SHARDNUMSUB 0", "['0', 0]");
 }
