@@ -132,6 +132,26 @@ impl Model {
         self.late_fraction = late_load / loads.values().sum::<f64>();
     }
 
+    /// Delays each node's link in turn for 1 s, and that of `starved_node` in every other second too.
+    fn run_with_link_delays(
+        &mut self,
+        delay: Duration,
+        starved_node: Option<NodeId>,
+        seconds: usize,
+    ) {
+        let replica = self.cluster.get_placement(0).replicas[0];
+        for second in 0..seconds {
+            for (index, &node) in self.nodes.iter().enumerate() {
+                let is_starved = starved_node == Some(node) && second % 2 == 0;
+                let is_delayed = is_starved || second % self.nodes.len() == index;
+                let mock = self.cluster.get_node_mut(node);
+                mock.link_delay = delay * u32::from(is_delayed);
+                mock.storage_round_trips = vec![(replica, MILLISECOND + mock.link_delay)];
+            }
+            self.run_for(SECOND);
+        }
+    }
+
     #[track_caller]
     fn assert_recovery(&mut self, context: &str) {
         self.round_times.clear();
@@ -175,6 +195,14 @@ fn starved_node_gives_slots_to_its_successors_within_the_outage_limit() {
         assert!(status.is_stable);
         assert!(status.activities.concat().contains(&model.cluster.nodes[&node].address));
     }
+}
+
+#[test]
+fn starved_node_of_six_gives_slots_away_within_the_outage_limit() {
+    let mut model = Model::start_cluster(1, 6, ClusterVersion::MAX);
+    let node = model.select_node();
+    model.machines.insert(node, STOLEN);
+    model.assert_recovery("six nodes");
 }
 
 #[test]
@@ -452,9 +480,31 @@ fn node_whose_packets_are_often_delayed_gives_slots_away_unless_its_replicas_are
     }
 }
 
-/// In a cluster of three, one late node is a third of all.
+#[test]
+fn node_whose_packets_are_often_delayed_gives_slots_away_although_all_are_at_times() {
+    let mut model = Model::start(1);
+    let (node, expected) = (model.nodes[0], model.cluster.get_topology().slots.clone());
+    model.run_with_link_delays(30 * MILLISECOND, None, 600);
+    assert_eq!(model.round_times, []);
+    assert_eq!(model.cluster.get_topology().slots, expected);
+    model.run_with_link_delays(30 * MILLISECOND, Some(node), 300);
+    let percent = model.cluster.count_slots(node) * 100 / SHARE;
+    assert!(percent < 33, "{percent}%");
+}
+
 #[test]
 fn starved_node_gives_slots_away_within_the_outage_limit() {
+    // A delay of 12.5 ms is below the threshold of a late node.
+    let mut model = Model::start(1);
+    let node = model.nodes[0];
+    let initial_count = model.cluster.count_slots(node);
+    model.run_with_link_delays(SECOND / 80, Some(node), 300);
+    tercet_testkit::expect_known_failure(match model.cluster.count_slots(node) < initial_count {
+        true => Ok(()),
+        false => Err("the node with a delayed link has all of its slots after 300 s".to_owned()),
+    });
+
+    // In a cluster of three, one late node is a third of all.
     let mut model = Model::start_cluster(1, 3, ClusterVersion::MAX);
     let node = model.select_node();
     let initial_count = model.cluster.count_slots(node);

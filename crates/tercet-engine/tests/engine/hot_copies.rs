@@ -31,11 +31,12 @@ fn get_range(prefix: u32) -> HashRange {
 }
 
 /// Checks the keys and any stored digest of a prefix at an LSN. Returns whether a hot copy has supplied them.
+/// `has_absent_key` is true if the log writes a key of the prefix that does not exist at that LSN.
 pub fn check_prefix(
     node: &Node,
     (slot, prefix, commit_lsn): (Slot, u32, Lsn),
     expected: &Keyspace,
-    may_collide: bool,
+    has_absent_key: bool,
 ) -> Result<bool> {
     let mut scanner = node.engine.create_scanner(Pacer::default());
     let mut range = get_range(prefix);
@@ -44,9 +45,12 @@ pub fn check_prefix(
     let snapshot = scanner.open_snapshot(&request)?;
     let output = collect_scan(&mut scanner, request)?;
     let actual = build_keyspace(&output.effects);
-    // A copy has one of the keys whose prefixes collide.
+    // A copy has one of the keys whose prefixes collide, which can be the absent one.
+    let is_from_hot_copy = snapshot.is_from_hot_copy();
+    let is_one_key = actual.len() == 1 || actual.is_empty() && has_absent_key;
     let is_subset = actual.iter().all(|(key, value)| expected.get(key) == Some(value));
-    assert!(actual == *expected || may_collide && is_subset, "wrong result of {request:?}");
+    let is_correct = actual == *expected || is_from_hot_copy && is_one_key && is_subset;
+    assert!(is_correct, "wrong result of {request:?}");
     if let Some([stored, _]) = snapshot.find_stored_digests() {
         let mut builder = DigestBuilder::new(0..=u64::MAX);
         builder.add_effects(&output.effects).unwrap();
@@ -54,7 +58,6 @@ pub fn check_prefix(
         let convert = |(key_hash, value)| KeyDigest { key_hash, value: Some(value) };
         assert_eq!(stored, ReadItem::Digests(builder.drain_digests().map(convert).collect()));
     }
-    let is_from_hot_copy = snapshot.is_from_hot_copy();
     assert!(!(is_from_hot_copy && scanner.is_confirmed(&snapshot, request.selection)));
     Ok(is_from_hot_copy)
 }

@@ -3,6 +3,7 @@
 //!
 //! `TERCET_ENGINE_SEEDS=FIRST..END` selects the seeds.
 
+use std::collections::BTreeSet;
 use std::panic::RefUnwindSafe;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -224,6 +225,11 @@ impl Simulation {
         };
         let lsn = self.random.random_range(model.state.commit_lsn..=model.state.last_lsn);
         let keyspace = build_keyspace(&model.get_effects(lsn));
+        let effects = model.get_effects(model.state.last_lsn);
+        let written_keys = decode_effects(&effects).map(|effect| effect.unwrap().key);
+        let absent_keys = written_keys.filter(|key| !keyspace.contains_key(*key));
+        let absent_prefixes =
+            BTreeSet::from_iter(absent_keys.map(|key| get_hash_prefix(model.hash_key(key))));
         for &prefix in &list.hash_prefixes {
             let mut expected = keyspace.clone();
             expected.retain(|key, _| get_hash_prefix(model.hash_key(key)) == prefix);
@@ -231,7 +237,7 @@ impl Simulation {
                 &self.node,
                 (model.slot, prefix, lsn),
                 &expected,
-                model.hash_mask != u64::MAX,
+                absent_prefixes.contains(&prefix),
             )?;
             self.hot_read_count += u64::from(is_hot);
         }

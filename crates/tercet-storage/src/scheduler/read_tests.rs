@@ -279,16 +279,23 @@ fn each_priority_excludes_the_lower_ones() {
 
 #[test]
 fn log_reads_and_compaction_keep_up_with_the_appends() {
-    let flows = [
-        (Flow::Keys(ReadClass::Planned), SCAN_BYTES),
-        (Flow::Read(ReadClass::Maintenance), SCAN_BYTES),
-        (Flow::Compaction, SCAN_BYTES),
-    ];
-    let scenario = Scenario { fetch_rate: 50.0, flows: &flows, append_rate: 5e6, ..QUIET_SCENARIO };
-    let results = run_scenario(&scenario, 0);
-    assert!(
-        results.shares[1] * CLOUD_VOLUME[1] > 14e6 && results.shares[2] * CLOUD_VOLUME[1] > 24e6
-    );
+    // Beside the hot keys of claimed slots, compaction has a floor only once it lags.
+    for (class, compaction) in
+        [(ReadClass::Planned, Flow::Compaction), (ReadClass::Recovery, Flow::LaggingCompaction)]
+    {
+        let flows = [
+            (Flow::Keys(class), SCAN_BYTES),
+            (Flow::Read(ReadClass::Maintenance), SCAN_BYTES),
+            (compaction, SCAN_BYTES),
+        ];
+        let scenario =
+            Scenario { fetch_rate: 50.0, flows: &flows, append_rate: 5e6, ..QUIET_SCENARIO };
+        let results = run_scenario(&scenario, 0);
+        assert!(
+            results.shares[1] * CLOUD_VOLUME[1] > 14e6
+                && results.shares[2] * CLOUD_VOLUME[1] > 24e6
+        );
+    }
 }
 
 #[test]
@@ -447,14 +454,20 @@ fn compute_byte_share(results: &Results) -> f64 {
 #[test]
 fn hot_keys_get_the_bandwidth_from_an_idle_state() {
     for class in [ReadClass::Recovery, ReadClass::Planned, ReadClass::Maintenance] {
+        // Only claimed slots have cold fetches, which keep a quarter of the bytes.
+        let (min_share, ramp_period_count) =
+            if class == ReadClass::Recovery { (0.75, 6) } else { (0.88, 5) };
         for divisor in [1.0, 3.0, 10.0, 50.0] {
             for seed in 0..3 {
                 let flows = [(Flow::Keys(class), SCAN_BYTES)];
                 let results = run_scenario(&create_hot_key_scenario(&flows, divisor), seed);
-                assert!(results.shares[0] > 0.75 && compute_byte_share(&results) > 0.9);
+                assert!(results.shares[0] > min_share && compute_byte_share(&results) > 0.9);
                 assert!(results.max_latency < REFILL_PERIOD);
                 // A period of the smallest volume has under two reads.
                 assert!(results.period_shares[..6].iter().any(|&share| share > 0.9));
+                assert!(
+                    results.period_shares[..ramp_period_count].iter().any(|&share| share > 0.85)
+                );
             }
         }
     }
@@ -467,7 +480,8 @@ fn hot_keys_get_the_bandwidth_whatever_limit_was_found_before() {
         let earlier_limits = Some(CLOUD_VOLUME.map(|limit| limit * factor));
         let scenario = create_hot_key_scenario(&flows, 1.0);
         let results = run_scenario(&Scenario { earlier_limits, start_seconds, ..scenario }, 0);
-        assert!(compute_byte_share(&results) > 0.85 && results.max_latency < REFILL_PERIOD);
+        assert!(results.shares[0] > 0.75 && compute_byte_share(&results) > 0.85);
+        assert!(results.max_latency < REFILL_PERIOD);
     }
 }
 

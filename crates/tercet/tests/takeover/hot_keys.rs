@@ -1,5 +1,6 @@
 //! Successors, claimants and the targets of handoffs hold the keys that the owner has used recently.
 
+use std::collections::HashMap;
 use std::ops::Range;
 
 use tercet_controller_client::ControllerClient;
@@ -21,14 +22,30 @@ fn make_padding() -> String {
     "-".repeat(16 << 10)
 }
 
-pub(super) fn read_hasher(cluster: &Cluster) -> KeyHasher {
+fn read_hasher(cluster: &Cluster) -> KeyHasher {
     KeyHasher::new(tokio::runtime::Runtime::new().unwrap().block_on(async {
         let addresses = cluster.get_addresses(Role::Controller);
         ControllerClient::spawn(Network::default(), addresses).read_topology().await.hash_seed
     }))
 }
 
+/// Returns the indexes of pairs of keys that have the same hash prefix.
+pub(super) fn find_collisions(
+    cluster: &Cluster,
+    first_index: usize,
+) -> impl Iterator<Item = [usize; 2]> {
+    let (hasher, mut indexes_by_prefix) = (read_hasher(cluster), HashMap::new());
+    (first_index..).filter_map(move |index| {
+        let prefix = get_hash_prefix(hasher.hash_key(make_key(index).as_bytes()));
+        match indexes_by_prefix.remove(&prefix) {
+            Some(other_index) => Some([other_index, index]),
+            None => indexes_by_prefix.insert(prefix, index).and(None),
+        }
+    })
+}
+
 /// Only one key of a listed prefix is loaded, which about one in 75 hash seeds would show.
+/// The test of colliding keys below has such keys with every seed.
 fn has_prefix_collision(cluster: &Cluster) -> bool {
     let hasher = read_hasher(cluster);
     let get_prefix = |index| get_hash_prefix(hasher.hash_key(make_key(index).as_bytes()));
@@ -157,6 +174,46 @@ fn claimant_without_a_table_loads_the_hot_keys_first() {
     wait_for_publication(&cluster, HOT_KEYS.len());
     assert_no_fetch(&cluster, assert_values(&cluster, HOT_KEYS, ""));
     assert_partly_resident(&mut client.connect_to_owner("slot").unwrap());
+}
+
+#[test]
+fn colliding_keys_are_current_after_a_takeover_and_one_of_each_pair_is_loaded() {
+    for has_successor in [true, false] {
+        let builder = Cluster::builder().compute_nodes(if has_successor { 3 } else { 1 });
+        let (mut cluster, mut client) = start_with_strings(builder);
+        let new_pairs = find_collisions(&cluster, 0).filter(|&[index, _]| index >= KEY_COUNT);
+        let pairs = Vec::from_iter(new_pairs.take(10).map(|pair| pair.map(make_key)));
+        pairs.iter().flatten().for_each(|key| assert!(client.call(["SET", key, key]).is_ok()));
+        // The hot key of a pair is alternately the older and the newer one.
+        for (index, pair) in pairs.iter().enumerate() {
+            client.call(["GET", &pair[index % 2]]);
+        }
+        let suffix = if has_successor { "!" } else { "" };
+        if has_successor {
+            wait_for_successor(&cluster, pairs.len());
+            for key in pairs.iter().flatten() {
+                assert_eq!(client.call(["APPEND", key, suffix]).as_error(), None);
+            }
+            cluster.kill(cluster.find_owner("slot"));
+        } else {
+            wait_for_publication(&cluster, pairs.len());
+            cluster.restart(cluster.find_owner("slot"));
+        }
+        assert!(client.call_until_success(["SET", "{slot}:new", "value"]).is_ok());
+        if !has_successor {
+            wait_for_publication(&cluster, pairs.len());
+        }
+        let owner = cluster.find_owner("slot");
+        let count_fetches = || read_metric(&cluster, owner, "fetch_duration_seconds_count");
+        for pair in &pairs {
+            let is_fetched = pair.each_ref().map(|key| {
+                let (old_count, expected) = (count_fetches(), format!("{key}{suffix}"));
+                assert_eq!(client.call_until_success(["GET", key]).as_str(), Some(&*expected));
+                count_fetches() > old_count
+            });
+            assert_ne!(is_fetched, [true; 2], "neither of {pair:?} was loaded");
+        }
+    }
 }
 
 #[test]

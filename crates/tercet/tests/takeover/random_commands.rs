@@ -2,18 +2,15 @@
 //!
 //! `SEED` and `FAULT_COUNT` select other and longer runs.
 
-use std::collections::HashMap;
-
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tercet_data::get_hash_prefix;
 use tercet_resp::Value;
 use tercet_testkit::{
     Cluster, ClusterBuilder, ClusterClient, Connection, ReferenceServer, Role, wait_until,
 };
 
-use super::hot_keys::{read_hasher, sum_metric, wait_for_restart_check};
+use super::hot_keys::{find_collisions, sum_metric, wait_for_restart_check};
 use super::{TIMEOUT, make_key};
 
 const KEY_COUNT: usize = 2400;
@@ -60,16 +57,8 @@ fn read_variable(name: &str, default: u64) -> u64 {
 }
 
 fn generate_keys(cluster: &Cluster) -> Vec<String> {
-    let (hasher, mut keys_by_prefix) = (read_hasher(cluster), HashMap::new());
-    let find_collision = |key: String| {
-        let prefix = get_hash_prefix(hasher.hash_key(key.as_bytes()));
-        match keys_by_prefix.remove(&prefix) {
-            Some(other) => Some([other, key]),
-            None => keys_by_prefix.insert(prefix, key).and(None),
-        }
-    };
-    let pairs = (KEY_COUNT..).map(make_key).filter_map(find_collision).take(COLLISION_COUNT);
-    pairs.flatten().chain((0..).map(make_key)).take(KEY_COUNT).collect()
+    let pairs = find_collisions(cluster, KEY_COUNT).take(COLLISION_COUNT);
+    pairs.flatten().chain(0..).take(KEY_COUNT).map(make_key).collect()
 }
 
 /// Removes the order that Redis leaves open.
