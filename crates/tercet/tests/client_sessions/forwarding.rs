@@ -4,7 +4,7 @@ mod end;
 
 use std::time::{Duration, Instant};
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, KnownLimits, Node, Role, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Node, Role, expect_known_failure, wait_until};
 
 use crate::bus_proxy::BusProxy;
 use crate::support::{Client, drain_owner};
@@ -283,7 +283,17 @@ fn ioredis_pipelines_that_ignore_a_redirect_stay_forwarded() {
 #[test]
 fn jedis_pipeline_is_forwarded_just_after_a_redirected_command() {
     let cluster = Cluster::start();
-    let mut client = connect_as_jedis(&cluster);
+    // The pipeline is forwarded if the client stalls after the redirect.
+    let mut durations = (0..20).map(|_| measure_pipeline_redirects(&cluster));
+    expect_known_failure(match durations.find(|duration| !duration.is_zero()) {
+        Some(duration) => Err(format!("pipelines were redirected for {duration:?}")),
+        None => Ok(()),
+    });
+}
+
+/// Returns the time for which a new connection's pipelines are redirected after a single command was.
+fn measure_pipeline_redirects(cluster: &Cluster) -> Duration {
+    let mut client = connect_as_jedis(cluster);
     client.assert_replies("INCR b", "-MOVED...");
     let (start, mut redirect_duration) = (Instant::now(), Duration::ZERO);
     wait_until("a pipeline is forwarded", DEFAULT_TIMEOUT, || {
@@ -294,8 +304,8 @@ fn jedis_pipeline_is_forwarded_just_after_a_redirected_command() {
         }
         is_forwarded
     });
-    KnownLimits { target: Duration::ZERO, hard_limit: Duration::from_secs(10) }
-        .check_value("the time for which pipelines are redirected", redirect_duration);
+    assert!(redirect_duration <= Duration::from_secs(10), "{redirect_duration:?} of redirects");
+    redirect_duration
 }
 
 #[test]

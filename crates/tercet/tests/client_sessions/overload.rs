@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use tercet_resp::{Value, encode_request};
-use tercet_testkit::{Cluster, Connection, DEFAULT_TIMEOUT, KnownLimits, Role, wait_until};
+use tercet_testkit::{
+    Cluster, Connection, DEFAULT_TIMEOUT, KnownLimits, Role, expect_known_failure, wait_until,
+};
 
 use crate::support::{Client, configure_single_node};
 
@@ -172,11 +174,22 @@ fn clients_that_wait_for_a_long_queue_are_not_refused() {
 #[test]
 fn queue_of_a_shared_connection_stays_below_a_client_timeout() {
     let (_cluster, client) = start_node();
-    let (mut client, start_time) = (client.set_library("ioredis", "6.2.0"), Instant::now());
-    client.send(&vec![format!("EVAL '{SLOW_SCRIPT}' 1 key"); CLIENT_COUNT].join("\n"));
-    (0..CLIENT_COUNT).for_each(|_| client.assert_received("null"));
-    KnownLimits { target: CLIENT_TIMEOUT, hard_limit: DEFAULT_TIMEOUT }
-        .check_value("the latency of the last request", start_time.elapsed());
+    let mut client = client.set_library("ioredis", "6.2.0");
+    let measure_last_latency = |request_count| {
+        let start_time = Instant::now();
+        client.send(&vec![format!("EVAL '{SLOW_SCRIPT}' 1 key"); request_count].join("\n"));
+        // Once the node refuses a request, this fails.
+        (0..request_count).for_each(|_| client.assert_received("null"));
+        let latency = start_time.elapsed();
+        assert!(latency <= DEFAULT_TIMEOUT, "the last request took {latency:?}");
+        latency
+    };
+    // A fast machine needs the longer queue.
+    let mut latencies = [CLIENT_COUNT, 10 * CLIENT_COUNT].into_iter().map(measure_last_latency);
+    expect_known_failure(match latencies.find(|&latency| latency > CLIENT_TIMEOUT) {
+        Some(latency) => Err(format!("no request was refused, and the last took {latency:?}")),
+        None => Ok(()),
+    });
 }
 
 #[test]

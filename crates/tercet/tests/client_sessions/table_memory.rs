@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, KnownLimits, Role, wait_until};
+use tercet_testkit::{Cluster, DEFAULT_TIMEOUT, Role, expect_known_failure, wait_until};
 
 use crate::large_keys::{fill_key, read_metric, restart_node};
 use crate::support::{Client, configure_single_node, drain_owner, start_single_node};
@@ -94,8 +94,11 @@ fn command_on_a_whole_oversized_key_is_not_refused() {
     client.wait_for_reply("HSET {t}h new value", "1");
     client.0.set_timeout(DEFAULT_TIMEOUT);
     assert_eq!(retry_integer_command(&mut client, "HLEN {t}h"), Some(200_001));
-    KnownLimits { target: 200 * MEGABYTE, hard_limit: 700 * MEGABYTE }
-        .check_value("the peak resident size", read_peak_bytes(&mut client));
+    // The values alone have 200 MB.
+    let peak_bytes = read_peak_bytes(&mut client);
+    let symptom = format!("the peak resident size is {peak_bytes} bytes");
+    assert!(peak_bytes <= 700 * MEGABYTE, "{symptom}");
+    expect_known_failure(if peak_bytes > 200 * MEGABYTE { Err(symptom) } else { Ok(()) });
 }
 
 /// Storage's estimate of the key is below the limit.

@@ -2,9 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tercet_testkit::{
-    Cluster, Connection, DEFAULT_TIMEOUT, KnownLimits, Role, expect_known_failure,
-};
+use tercet_testkit::{Cluster, Connection, KnownLimits, Role, expect_known_failure};
 
 use crate::MAX_OUTAGE;
 use crate::slow_link::slow_down_links;
@@ -60,8 +58,9 @@ fn cold_slot_on_slow_storage_is_served_within_the_outage_limit() {
     if let Some(key) = last_refused_key {
         assert_eq!(client.call_until_success(["STRLEN", key]).as_integer(), Some(500_000));
     }
-    KnownLimits { target: MAX_OUTAGE, hard_limit: 2 * DEFAULT_TIMEOUT }
-        .check_value("the time until the last key is served", start_time.elapsed());
+    let symptom = format!("the last key was served after {:?}", start_time.elapsed());
+    assert!(start_time.elapsed() <= 3 * MAX_OUTAGE, "{symptom}");
+    expect_known_failure(if last_refused_key.is_some() { Err(symptom) } else { Ok(()) });
 }
 
 /// Without controllers, the paused node is never recorded as down.

@@ -4,8 +4,7 @@ use std::net::{TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use tercet_testkit::{
-    Cluster, Connection, DEFAULT_TIMEOUT, KnownLimits, Role, expect_known_failure, wait_for_value,
-    wait_until,
+    Cluster, Connection, DEFAULT_TIMEOUT, Role, expect_known_failure, wait_for_value, wait_until,
 };
 
 use crate::{Keys, NodeScan, collect_keys};
@@ -42,6 +41,13 @@ fn wait_for_slot_count(cluster: &Cluster, address: &str, expected_count: usize) 
     });
 }
 
+fn wait_for_map_without_node(address: &str, removed_address: &str) {
+    let mut connection = Connection::open(address).unwrap();
+    wait_until("the node has the new map", DEFAULT_TIMEOUT, || {
+        connection.read_slot_map().unwrap().iter().all(|owner| owner.address != removed_address)
+    });
+}
+
 #[track_caller]
 fn assert_complete(actual: &Keys, expected: &Keys) {
     assert_eq!(expected.difference(actual).count(), 0, "keys were omitted");
@@ -62,12 +68,7 @@ fn call_is_refused_if_a_slot_has_moved_since_another_node_answered_it() {
         let start = Instant::now();
         commands.iter().for_each(|command| assert_eq!(first.call(command).as_error(), None));
         cluster.run_command(&["drain", &addresses[drained_index]]);
-        wait_until("the last node has the new map", DEFAULT_TIMEOUT, || {
-            last.read_slot_map()
-                .unwrap()
-                .iter()
-                .all(|owner| owner.address != addresses[drained_index])
-        });
+        wait_for_map_without_node(&addresses[1], &addresses[drained_index]);
         let refusals = commands.map(|command| last.call(command).as_error().is_some());
         // Nothing is promised for calls that are further apart.
         if start.elapsed() >= Duration::from_secs(5) {
@@ -89,24 +90,41 @@ fn call_is_refused_if_a_slot_has_moved_since_another_node_answered_it() {
 fn dbsize_does_not_repeat_the_slots_of_a_node_that_fails_after_its_reply() {
     let (cluster, keys) = start_with_keys();
     let addresses = cluster.get_addresses(Role::Compute);
-    let count_keys =
-        |address: &String| Connection::open(address).unwrap().call(["DBSIZE"]).as_integer();
-    let first_count = count_keys(&addresses[0]).unwrap();
-    cluster.kill(cluster.find_nodes(Role::Compute)[0]);
-    wait_for_slot_count(&cluster, &addresses[0], 0);
-    // A refusal is no wrong answer.
-    let Some(other_count) = addresses[1..].iter().map(count_keys).sum::<Option<i64>>() else {
-        return;
+    // The client repeats only a refused call.
+    let count_keys = |address: &String| {
+        let mut connection = Connection::open(address).unwrap();
+        wait_for_value("DBSIZE succeeds", DEFAULT_TIMEOUT, || {
+            connection.call(["DBSIZE"]).as_integer()
+        })
     };
+    let first_count = count_keys(&addresses[0]);
+    cluster.kill(cluster.find_nodes(Role::Compute)[0]);
+    addresses[1..].iter().for_each(|address| wait_for_map_without_node(address, &addresses[0]));
+    let other_count: i64 = addresses[1..].iter().map(count_keys).sum();
     let repeated_count = first_count + other_count - keys.len() as i64;
     assert!(repeated_count >= 0, "DBSIZE omitted {} keys", -repeated_count);
-    KnownLimits { target: 0, hard_limit: first_count }
-        .check_value("the number of keys that were counted twice", repeated_count);
+    assert!(
+        repeated_count <= first_count,
+        "DBSIZE repeated {repeated_count} of {first_count} keys"
+    );
+    expect_known_failure(match repeated_count {
+        0 => Ok(()),
+        _ => Err(format!("DBSIZE counted {repeated_count} keys twice")),
+    });
 }
 
 /// A node cannot tell that the call starts a new round.
 #[test]
 fn repeated_dbsize_succeeds_after_a_planned_move() {
+    // No call is refused if the machine stalls for 5 s between two calls.
+    expect_known_failure(match (0..5).any(|_| is_dbsize_refused_in_a_drain()) {
+        true => Err("DBSIZE got TRYAGAIN".to_owned()),
+        false => Ok(()),
+    });
+}
+
+/// Panics if the refusals last for over 20 s after the drain.
+fn is_dbsize_refused_in_a_drain() -> bool {
     let cluster = Cluster::builder().compute_nodes(2).start();
     let addresses = cluster.get_addresses(Role::Compute);
     let count_refusals = || {
@@ -119,7 +137,14 @@ fn repeated_dbsize_succeeds_after_a_planned_move() {
             .count()
     };
     assert_eq!(count_refusals(), 0);
-    cluster.run_command(&["drain", &addresses[0]]);
+    let mut refusal_count = 0;
+    std::thread::scope(|scope| {
+        let drain = scope.spawn(|| cluster.run_command(&["drain", &addresses[0]]));
+        wait_until("the drain ends", DEFAULT_TIMEOUT, || {
+            refusal_count += count_refusals();
+            drain.is_finished()
+        });
+    });
     let (start_time, mut refusal_duration) = (Instant::now(), Duration::ZERO);
     wait_until("DBSIZE succeeds on both nodes", DEFAULT_TIMEOUT, || {
         let is_refused = count_refusals() > 0;
@@ -128,8 +153,11 @@ fn repeated_dbsize_succeeds_after_a_planned_move() {
         }
         !is_refused
     });
-    KnownLimits { target: Duration::ZERO, hard_limit: Duration::from_secs(20) }
-        .check_value("the time for which DBSIZE gets TRYAGAIN", refusal_duration);
+    assert!(
+        refusal_duration <= Duration::from_secs(20),
+        "DBSIZE got TRYAGAIN for {refusal_duration:?}"
+    );
+    refusal_count > 0 || !refusal_duration.is_zero()
 }
 
 /// The client repeats only the refused call, until it is too late to relate it to the others.

@@ -8,7 +8,7 @@ use tercet_log::message::{
 };
 use tercet_log::{HashRange, SlotRange};
 use tercet_net::Service;
-use tercet_testkit::{Cluster, KnownLimits, NodeIndex, Proxy, Role, wait_until};
+use tercet_testkit::{Cluster, NodeIndex, Proxy, Role, expect_known_failure, wait_until};
 
 use crate::wire::{WireClient, find_storage_node};
 use crate::{read_metric, wait_for_metric};
@@ -189,6 +189,16 @@ fn snapshot_for_a_repair_waits_for_the_commit_of_the_newest_record() {
 
 #[test]
 fn writes_resume_within_the_outage_limit_if_both_remaining_replicas_lag() {
+    // If the set-up stalls, the witness catches up before its partner fails.
+    let mut outages = (0..3).map(|_| measure_outage_with_two_lagging_replicas());
+    expect_known_failure(match outages.find(|&outage| outage > Duration::from_secs(10)) {
+        Some(outage) => Err(format!("no write succeeded for {outage:?}")),
+        None => Ok(()),
+    });
+}
+
+/// Each replica needs 25 s to copy what it lacks. Panics if the outage exceeds 60 s.
+fn measure_outage_with_two_lagging_replicas() -> Duration {
     let mut cluster = Cluster::builder().compute_nodes(1).start();
     let [witness, peer, partner] = cluster.find_nodes(Role::Storage).try_into().unwrap();
     Proxy::insert_before_node(&mut cluster, partner, 1e6);
@@ -200,13 +210,11 @@ fn writes_resume_within_the_outage_limit_if_both_remaining_replicas_lag() {
     cluster.kill(partner);
     let address = &cluster.get_addresses(Role::Compute)[0];
     let write_value = || tercet_testkit::Connection::open(address)?.try_call(["SET", "key", "new"]);
-    let limits =
-        KnownLimits { target: Duration::from_secs(10), hard_limit: Duration::from_secs(120) };
     let start_time = Instant::now();
-    wait_until("a write succeeds", limits.hard_limit, || {
+    wait_until("a write succeeds", Duration::from_secs(60), || {
         write_value().is_ok_and(|reply| reply.is_ok())
     });
-    limits.check_value("the time without writes", start_time.elapsed());
+    start_time.elapsed()
 }
 
 /// The writes outrun the witness's copy, so its witness log would fill the disk.

@@ -101,27 +101,41 @@ fn resumed_process_exits_after_its_copy_has_run_at_its_address() {
 
 #[test]
 fn write_acknowledged_by_a_superseded_process_survives() {
-    assert_eq!(overwrite_beside_copy(|_| {}), "new");
+    // The time in which the claim would complete if the copy voted.
+    let wait_for_claim = |_: &str| std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(overwrite_beside_copy(|_| {}, wait_for_claim), "new");
 }
 
 /// The copy gets an unlocked file with the same mark, as on a machine that was cloned with its memory.
 #[test]
 fn write_acknowledged_beside_a_cloned_machine_survives() {
-    let value = overwrite_beside_copy(|pid| {
+    let replace_mark_file = |pid| {
         let path = find_mark_file(pid);
         let mark = fs::read(&path).unwrap();
         fs::remove_file(&path).unwrap();
         fs::write(&path, mark).unwrap();
-    });
-    let lost_count = ["new", "old"].iter().take_while(|written| **written != value).count();
-    // Only the write that was acknowledged beside the copy is at risk.
-    tercet_testkit::KnownLimits { target: 0, hard_limit: 1 }
-        .check_value("the number of lost writes", lost_count);
+    };
+    // This times out once the copy no longer votes.
+    let wait_for_claim = |address: &str| {
+        let write_value =
+            || tercet_testkit::Connection::open(address)?.try_call(["SET", "{key}other", "value"]);
+        wait_until("the claimant commits with the copy's vote", DEFAULT_TIMEOUT, || {
+            write_value().is_ok_and(|reply| reply.is_ok())
+        });
+    };
+    tercet_testkit::expect_known_failure(
+        match &*overwrite_beside_copy(replace_mark_file, wait_for_claim) {
+            "new" => Ok(()),
+            "old" => Err("the write that was acknowledged beside the copy is lost".to_owned()),
+            value => panic!("GET returned {value}"),
+        },
+    );
 }
 
 /// The owner, the original process of `a`, and `c` overwrite a key while the other processes are
-/// stopped. `prepare_copy` gets the ID of that process. Returns the value that the others then serve.
-fn overwrite_beside_copy(prepare_copy: fn(u32)) -> String {
+/// stopped. `prepare_copy` gets the ID of that process, and `wait_for_claim` the address of a compute
+/// node that claims the slots through the copy. Returns the value that the others then serve.
+fn overwrite_beside_copy(prepare_copy: fn(u32), wait_for_claim: fn(&str)) -> String {
     let mut cluster = configure_cluster().compute_nodes(1).start();
     let [a, b, c] = cluster.find_nodes(Role::Storage).try_into().unwrap();
     let (owner, controllers) = (cluster.find_owner("key"), cluster.find_nodes(Role::Controller));
@@ -141,8 +155,7 @@ fn overwrite_beside_copy(prepare_copy: fn(u32)) -> String {
     let fence_count = read_metric(&cluster, b, "fences_total").unwrap();
     cluster.restart(claimant);
     wait_for_metric(&cluster, b, "fences_total", fence_count + 16_384);
-    // The time in which the claim would complete if the copy voted.
-    std::thread::sleep(Duration::from_secs(1));
+    wait_for_claim(&cluster.node(claimant).address);
 
     cluster.kill_nodes(&[&other_nodes[..], &[claimant, a]].concat());
     let copy = std::mem::replace(cluster.node_mut(a), original);
