@@ -6,6 +6,7 @@ Usage: old_redis_py.py pipeline|transaction PID PORT
        old_redis_py.py scan STOP_FILE PORT
 
 `scan` kills nothing. It writes from several threads until STOP_FILE exists, and then scans.
+The thread that gets the first MOVED stalls until another has updated the map.
 """
 
 import asyncio
@@ -14,6 +15,7 @@ import importlib
 import os
 import signal
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -67,12 +69,25 @@ def has_transaction_fault(pid: int, port: int) -> bool:
 
 def count_omitted_nodes(stop_file: Path, port: int) -> int:
     client = redis.RedisCluster(host="127.0.0.1", port=port)
+    is_first_redirect, has_resumed = threading.Semaphore(), threading.Event()
+    old_owner = client.get_node_from_key("order").name
+    update_map = client.nodes_manager.update_moved_exception
+
+    def update_map_after_stall(error: Exception) -> None:
+        is_stalled = is_first_redirect.acquire(blocking=False)
+        while is_stalled and client.get_node_from_key("order").name == old_owner:
+            time.sleep(0.01)
+        update_map(error)
+        if is_stalled:
+            has_resumed.set()
+
+    client.nodes_manager.update_moved_exception = update_map_after_stall
     keys = {b"a", b"b", b"c"}
     for key in keys:
         client.set(key, 1)
 
     def write_key(_index: int) -> None:
-        while not stop_file.exists():
+        while not (stop_file.exists() and has_resumed.is_set()):
             with contextlib.suppress(redis.RedisError):
                 client.incr("order")
 

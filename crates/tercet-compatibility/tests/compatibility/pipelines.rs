@@ -136,10 +136,18 @@ fn drain_owner(cluster: &Cluster) {
 
 #[test]
 fn scan_of_threaded_redis_py_6_is_complete_after_a_drain() {
-    let mut command = build_script_command("python/old_redis_py.py");
-    command.arg("scan");
-    KnownLimits { target: 0, hard_limit: 1 }
-        .check_value("the number of omitted nodes", run_across_fault(command, drain_owner));
+    let has_omitted_node = |_| {
+        let mut command = build_script_command("python/old_redis_py.py");
+        command.arg("scan");
+        let omitted_count = run_across_fault(command, drain_owner);
+        assert!(omitted_count <= 1, "SCAN omitted {omitted_count} nodes");
+        omitted_count > 0
+    };
+    // An error makes the library load the whole map, which repairs it.
+    expect_known_failure(match (0..3).any(has_omitted_node) {
+        true => Err("SCAN omitted a node".to_owned()),
+        false => Ok(()),
+    });
 }
 
 #[test]
