@@ -9,4 +9,4 @@
   The scan was incomplete in 8 of 8 drains before, and in 0 of 8 after.
 - **Cost.** The processes of one host learn of a slot's move in turn.
 - **Not fixed.** A second MOVED for a transaction or a blocking command, for a thread that stalls for 200 ms, or on the pooled connection that has had the first. Forwarding there could overtake a redirected part of a pipeline.
-- **Tests.** `only_one_thread_of_valkey_py_is_redirected`, and `scan_of_threaded_redis_py_6_is_complete_after_a_drain`, which may still fail.
+- **Tests.** `only_one_thread_of_valkey_py_is_redirected`, and `scan_of_threaded_redis_py_6_is_complete_after_a_drain`, which stalls a thread and is expected to fail.

@@ -177,7 +177,8 @@ async fn demote_cluster(cluster: &mut Cluster, args: &DemoteArgs) -> Result<()> 
             }
         }
         let new_role = plan_demotion(role, rand::random());
-        if role != Some(new_role) && !is_unguarded_demotion(&cluster.topology) {
+        let stores_handover = cluster.topology.get_cluster_version() >= PROMOTION_VERSION;
+        if stores_handover && role != Some(new_role) && !is_unguarded_demotion(&cluster.topology) {
             record_demotion(&cluster.controller, &cluster.topology, new_role).await?;
         }
         if role == Some(new_role) || cluster.try_set_role(new_role).await? {
@@ -365,8 +366,8 @@ async fn promote_source(cluster: &mut Cluster, args: &PromoteArgs) -> Result<()>
             CallOffStep::Promote => {
                 ensure!(
                     args.abandon_standby || !is_unguarded_demotion(&cluster.topology),
-                    "the cluster was not promoted, since its standby may have been: the previous release has \
-                     demoted it, or an exporter before an upgrade was finalized. Make it a standby of that \
+                    "the cluster was not promoted, since its standby may have been: it was demoted \
+                     before an upgrade was finalized. Make it a standby of that \
                      cluster, or pass --abandon-standby if that cluster will accept no writes"
                 );
                 if cluster.try_promote(None).await? {

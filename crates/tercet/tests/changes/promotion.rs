@@ -119,6 +119,9 @@ fn source_is_demoted_before_an_upgrade_is_finalized() {
     exporter.assert_exit(0, "");
     wait_for_write_refusal(source);
     assert_fails_with(source.build_command(&["promote"]), "its standby may have been");
+    source.run_command(&["promote", "--abandon-standby"]);
+    source.run_command(&["demote"]);
+    assert_fails_with(source.build_command(&["promote"]), "its standby may have been");
 }
 
 /// That release leaves the source in this role, also once the standby has been promoted.
