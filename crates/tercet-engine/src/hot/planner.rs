@@ -24,6 +24,7 @@ const MOVED_SHARE_DIVISOR: u64 = 16;
 /// The block cache has this fraction of the size of the slots with copies. That holds the new keys of two
 /// minutes, if a tenth of the data is hot and is replaced in half an hour.
 const CACHED_SHARE_DIVISOR: u64 = 128;
+const MAX_CACHED_BYTES: u64 = 1 << 30;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HotKeyCounts {
@@ -160,7 +161,7 @@ impl<F: FileSystem> Engine<F> {
                 .saturating_add(missing_bytes)
                 .saturating_add(list.memory_bytes / CHANGED_SHARE_DIVISOR);
         }
-        shared.block_cache.set_max_bytes(slot_bytes / CACHED_SHARE_DIVISOR);
+        shared.block_cache.set_max_bytes(MAX_CACHED_BYTES.min(slot_bytes / CACHED_SHARE_DIVISOR));
         Ok(plan)
     }
 
