@@ -5,6 +5,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tercet_cluster::{ClientCommand, SlotLoad};
 use tercet_log::{NodeId, SLOT_COUNT, Slot};
+use tercet_testkit::expect_known_failure;
 
 use crate::mock_cluster::{MILLISECOND, MockCluster, ProcessState, SECOND, ZONES};
 
@@ -64,6 +65,32 @@ fn returning_node_is_successor_until_original_successors_resume() {
     cluster.is_loading_stalled = false;
     cluster.run_until_stable();
     assert_eq!(collect_successors(&cluster), expected);
+}
+
+#[test]
+fn substitute_successor_gets_the_slots_while_the_returned_one_is_cold() {
+    let mut cluster = MockCluster::start(6, 6);
+    let version = tercet_wire::ClusterVersion::MAX;
+    cluster.execute_command(ClientCommand::RaiseClusterVersion(version)).unwrap();
+    cluster.add_data();
+    cluster.run_for(SECOND);
+    let (owner, successor) = (cluster.get_owner(0), collect_successors(&cluster)[&0]);
+    cluster.get_node_mut(successor).state = ProcessState::Killed;
+    cluster.run_for(100 * SECOND);
+    let substitute = collect_successors(&cluster)[&0];
+    cluster.is_loading_stalled = true;
+    cluster.restart_compute_node(successor);
+    cluster.get_node_mut(successor).awaited_hot_key_count = 1000;
+    cluster.run_for(5 * SECOND);
+
+    cluster.get_node_mut(owner).state = ProcessState::Killed;
+    cluster.run_until(|cluster| cluster.get_owner(0) != owner);
+    let actual = cluster.get_owner(0);
+    assert!([substitute, successor].contains(&actual), "slot 0 went to {actual}");
+    expect_known_failure(match actual == substitute {
+        true => Ok(()),
+        false => Err(format!("slot 0 went to the cold node {actual} instead of {substitute}")),
+    });
 }
 
 #[test]
