@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tercet_data::MissingNames;
 use tercet_log::Slot;
+use tercet_log::message::ReadClass;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
@@ -163,7 +164,9 @@ async fn read_due_names(worker: &'static Worker, slot: Slot, permits: &Semaphore
             poll_step(worker, slot, context.waker(), &mut ticket, begin_read)
         });
         let Some(mut read) = step.await.flatten() else { return };
-        if let Err(error) = node.ownership.residency.read_names(&mut read, Retention::Names).await {
+        // No command waits for these names, and each can cost a disk read.
+        let (residency, class) = (&node.ownership.residency, ReadClass::Maintenance);
+        if let Err(error) = residency.read_names(&mut read, Retention::Names, class).await {
             return tracing::debug!(slot, %error, "cannot read the names of expiring keys");
         }
         node.slots.with_table(slot, |table| read.install(table)).await;

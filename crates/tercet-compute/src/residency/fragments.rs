@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use tercet_data::effect::decode_effects;
 use tercet_data::{FetchTicket, KeyBuilder, LoadedKey, SlotTable, ValueType, hash_member};
-use tercet_log::message::{ReadItem, ReadOperation, ReadTarget};
+use tercet_log::message::{ReadClass, ReadItem, ReadOperation, ReadTarget};
 use tercet_log::{HashRange, Slot};
 use tercet_residency::Host;
 
@@ -76,13 +76,17 @@ impl ResidencyManager {
     ) -> io::Result<Vec<u8>> {
         let member_range = HashRange::ALL;
         let operation = ReadOperation::Fetch { target, key, member_range, max_key_bytes: None };
-        self.read_with_retries(target.slot, operation, |mut stream| async move {
-            let mut all_effects = Vec::new();
-            while let Some(effects) = receive_effects(&mut stream).await? {
-                all_effects.extend_from_slice(&effects);
-            }
-            Ok(all_effects)
-        })
+        self.read_with_retries(
+            (target.slot, ReadClass::Demand),
+            operation,
+            |mut stream| async move {
+                let mut all_effects = Vec::new();
+                while let Some(effects) = receive_effects(&mut stream).await? {
+                    all_effects.extend_from_slice(&effects);
+                }
+                Ok(all_effects)
+            },
+        )
         .await
     }
 
@@ -95,16 +99,20 @@ impl ResidencyManager {
         let _permit = self.hash_read_permits.acquire().await;
         let member_range = HashRange::ALL;
         let operation = ReadOperation::Fetch { target, key, member_range, max_key_bytes: None };
-        self.read_with_retries(target.slot, operation, |mut stream| async move {
-            while let Some(effects) = receive_effects(&mut stream).await? {
-                for effect in decode_effects(&effects) {
-                    if effect.map_err(io::Error::other)?.sets_field_deadline() {
-                        return Ok(true);
+        self.read_with_retries(
+            (target.slot, ReadClass::Demand),
+            operation,
+            |mut stream| async move {
+                while let Some(effects) = receive_effects(&mut stream).await? {
+                    for effect in decode_effects(&effects) {
+                        if effect.map_err(io::Error::other)?.sets_field_deadline() {
+                            return Ok(true);
+                        }
                     }
                 }
-            }
-            Ok(false)
-        })
+                Ok(false)
+            },
+        )
         .await
     }
 
@@ -116,16 +124,22 @@ impl ResidencyManager {
         member_range: HashRange,
     ) -> io::Result<LoadedKey> {
         let operation = ReadOperation::Fetch { target, key, member_range, max_key_bytes: None };
-        self.read_with_retries(target.slot, operation, move |mut stream| async move {
-            let mut builder = KeyBuilder::new(member_range.first..=member_range.last);
-            while let Some(effects) = receive_effects(&mut stream).await? {
-                if let Some(name) = LoadedKey::decode_name(&effects).map_err(io::Error::other)? {
-                    return Ok(name);
+        self.read_with_retries(
+            (target.slot, ReadClass::Demand),
+            operation,
+            move |mut stream| async move {
+                let mut builder = KeyBuilder::new(member_range.first..=member_range.last);
+                while let Some(effects) = receive_effects(&mut stream).await? {
+                    if let Some(name) =
+                        LoadedKey::decode_name(&effects).map_err(io::Error::other)?
+                    {
+                        return Ok(name);
+                    }
+                    builder.push_effects(&effects).map_err(io::Error::other)?;
                 }
-                builder.push_effects(&effects).map_err(io::Error::other)?;
-            }
-            Ok(builder.finish())
-        })
+                Ok(builder.finish())
+            },
+        )
         .await
     }
 
@@ -139,8 +153,10 @@ impl ResidencyManager {
         let (member_range, max_key_bytes) = (HashRange::ALL, None);
         let operation =
             ReadOperation::Fetch { target, key: key.clone(), member_range, max_key_bytes };
-        let find_last_hash =
-            self.read_with_retries(target.slot, operation, |mut stream| async move {
+        let find_last_hash = self.read_with_retries(
+            (target.slot, ReadClass::Demand),
+            operation,
+            |mut stream| async move {
                 let mut hashes = Vec::new();
                 while let Some(effects) = receive_effects(&mut stream).await? {
                     hashes.extend(
@@ -152,7 +168,8 @@ impl ResidencyManager {
                     }
                 }
                 Ok(u64::MAX)
-            });
+            },
+        );
         let last = find_last_hash.await?;
         // Storage confirms members only at the end of the requested range.
         Ok((last, self.read_fragment(target, key, HashRange { first: 0, last }).await?))

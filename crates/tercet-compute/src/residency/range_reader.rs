@@ -14,7 +14,7 @@ use tercet_data::{
     FetchTicket, LoadedKey, LoadedSegment, MissingNames, Residency, ScanTicket, SegmentBuilder,
     SlotTable,
 };
-use tercet_log::message::{LogProbe, ReadItem, ReadOperation, ReadTarget};
+use tercet_log::message::{LogProbe, ReadClass, ReadItem, ReadOperation, ReadTarget};
 use tercet_log::{HashRange, REPLICA_COUNT, Slot};
 use tercet_residency::acquire_ticket;
 use tokio::time::{Instant, sleep};
@@ -91,15 +91,17 @@ pub(super) fn make_stream_error(item: Option<ReadItem>) -> io::Error {
 }
 
 impl ResidencyManager {
-    /// Reads at least the first of the missing names.
+    /// Reads at least the first of the missing names. `class` applies to a range of them.
     pub(crate) async fn read_names(
         self: &Arc<Self>,
         read: &mut NameRead,
         retention: Retention,
+        class: ReadClass,
     ) -> io::Result<()> {
         read.result = Some(match &read.missing {
             MissingNames::Range(range) => {
-                let mut segments = self.read_segments(vec![read.target], range.clone()).await?;
+                let mut segments =
+                    self.read_segments(vec![read.target], range.clone(), class).await?;
                 let mut segment = segments.swap_remove(0);
                 match retention {
                     _ if !self.memory.is_nearly_full() => {}
@@ -124,6 +126,7 @@ impl ResidencyManager {
         self: &Arc<Self>,
         targets: Vec<ReadTarget>,
         hash_range: RangeInclusive<u64>,
+        class: ReadClass,
     ) -> io::Result<Vec<LoadedSegment>> {
         let (slot, slot_count, hasher) = (targets[0].slot, targets.len(), self.reader.get_hasher());
         let operation = ReadOperation::Scan {
@@ -131,7 +134,7 @@ impl ResidencyManager {
             hash_range: HashRange { first: *hash_range.start(), last: *hash_range.end() },
             max_key_bytes: Some(LARGE_KEY_BYTES),
         };
-        self.read_with_retries(slot, operation, move |mut stream| {
+        self.read_with_retries((slot, class), operation, move |mut stream| {
             let hash_range = hash_range.clone();
             async move {
                 let (mut segments, mut received_bytes) = (Vec::new(), 0);
@@ -176,8 +179,10 @@ impl ResidencyManager {
         let targets = Vec::from_iter(slots.iter().map(create_target));
         let probe_replica = async |replica_index| {
             let operation = ReadOperation::ProbeLogs { slots: slots.to_vec() };
-            let mut stream =
-                self.reader.open_demand_stream(slots[0], operation, replica_index).await?;
+            let mut stream = self
+                .reader
+                .open_unpaced_stream((slots[0], ReadClass::Demand), operation, replica_index)
+                .await?;
             let mut probes = Vec::new();
             while probes.len() < slots.len() {
                 match stream.receive_item().await? {
@@ -207,13 +212,13 @@ impl ResidencyManager {
         Err(last_error)
     }
 
-    /// Tries the replicas of `slot` in turn, off the caller's thread.
+    /// Tries the slot's replicas in turn, off the caller's thread.
     pub(super) async fn read_with_retries<
         T: Send + 'static,
         F: Future<Output = io::Result<T>> + Send,
     >(
         self: &Arc<Self>,
-        slot: Slot,
+        source: (Slot, ReadClass),
         operation: ReadOperation,
         receive: impl Fn(ReadStream) -> F + Send + 'static,
     ) -> io::Result<T> {
@@ -224,12 +229,14 @@ impl ResidencyManager {
         let read = async move {
             let (deadline, mut attempt) = (Instant::now() + RETRY_TIMEOUT, 0);
             loop {
-                let result =
-                    match manager.reader.open_demand_stream(slot, operation.clone(), attempt).await
-                    {
-                        Ok(stream) => receive(stream).await,
-                        Err(error) => Err(error),
-                    };
+                let result = match manager
+                    .reader
+                    .open_unpaced_stream(source, operation.clone(), attempt)
+                    .await
+                {
+                    Ok(stream) => receive(stream).await,
+                    Err(error) => Err(error),
+                };
                 attempt += 1;
                 if result.is_ok() || (attempt >= REPLICA_COUNT as u32 && Instant::now() > deadline)
                 {

@@ -97,10 +97,10 @@ impl StorageReader {
         self.network.connect(&node.address, service).await
     }
 
-    /// A stream that a command waits for. Each further `attempt` tries the next replica.
-    pub async fn open_demand_stream(
+    /// Each further `attempt` tries the next replica.
+    pub async fn open_unpaced_stream(
         self: &Arc<Self>,
-        slot: Slot,
+        (slot, class): (Slot, ReadClass),
         operation: ReadOperation,
         attempt: u32,
     ) -> io::Result<ReadStream> {
@@ -109,7 +109,7 @@ impl StorageReader {
         let factor = if is_large_key { 1 << attempt.min(2) } else { 1 };
         let request = StreamRequest {
             slot,
-            class: ReadClass::Demand,
+            class,
             operation,
             is_paced: false,
             replica_offset: 0,

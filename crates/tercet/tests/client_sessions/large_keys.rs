@@ -121,6 +121,21 @@ fn evicted_hash_with_a_field_deadline_expires_without_an_access() {
 }
 
 #[test]
+fn expiry_reads_the_names_of_evicted_keys_after_other_work() {
+    let cluster = configure_single_node().env("TERCET_MEMTABLE_SIZE", "1MiB").start();
+    let mut client = Client::connect_to_first(&cluster);
+    fill_key(&mut client, "{t}", 6000, "'SET', key .. n, value, 'EX', 5");
+    client.assert_replies("CONFIG SET maxmemory 1MB", "+OK");
+    wait_until("the keys expire", DEFAULT_TIMEOUT, || {
+        client.read_info_counter("expired_keys") == 6000
+    });
+    let fetch_metrics = |index| cluster.node(index).fetch_path("/metrics");
+    let metrics =
+        String::from_iter(cluster.find_nodes(Role::Storage).into_iter().map(fetch_metrics));
+    assert!(!metrics.contains("Scan(Demand)") && metrics.contains("Scan(Maintenance)"));
+}
+
+#[test]
 fn overwritten_evicted_key_has_its_expired_event() {
     let cluster = start_single_node();
     let (mut client, mut subscriber) =

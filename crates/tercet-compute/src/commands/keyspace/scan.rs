@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 
 use tercet_commands::{CommandError, CommandResult, Refusal, ScanOptions};
 use tercet_data::{CURSOR_BITS, LoadedSegment, ValueType};
-use tercet_log::message::ReadTarget;
+use tercet_log::message::{ReadClass, ReadTarget};
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
 use tercet_resp::{find_slot_tag, hash_slot};
 
@@ -207,8 +207,9 @@ impl<'a> ScanCall<'a> {
         is_usable: impl Fn(Slot, &LoadedSegment) -> bool,
     ) -> io::Result<Option<usize>> {
         let residency = &node.ownership.residency;
-        let segments =
-            residency.read_segments(targets.clone(), self.cursor.key_hash..=u64::MAX).await?;
+        let segments = residency
+            .read_segments(targets.clone(), self.cursor.key_hash..=u64::MAX, ReadClass::Demand)
+            .await?;
         self.read_count += 1;
         let max_clock_ms = node.metadata.get_current().settings.max_clock_ms;
         let now_ms = match residency.read_expiry_time_ms(targets[0].slot) {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::{BoxFuture, try_join_all};
 use tercet_commands::{CommandError, CommandResult, Refusal};
 use tercet_data::MissingNames;
+use tercet_log::message::ReadClass;
 use tercet_log::{SLOT_COUNT, Slot, SlotRange};
 use tercet_pipeline::WaitReason;
 
@@ -413,7 +414,9 @@ impl ServerContext<'_> {
             if !reads.is_empty() {
                 self.check_enclosing_slot(traversal.read_time)?;
                 let (residency, start) = (&self.node.ownership.residency, Instant::now());
-                let reads = reads.iter_mut().map(|read| residency.read_names(read, retention));
+                let reads = reads
+                    .iter_mut()
+                    .map(|read| residency.read_names(read, retention, ReadClass::Demand));
                 try_join_all(reads).await.map_err(|error| make_read_error(slot, &error))?;
                 traversal.read_time += start.elapsed();
                 self.session.finish_wait(WaitReason::Fetch)?;
