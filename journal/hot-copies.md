@@ -3,7 +3,7 @@
 **Problem.** A node has 350,000 hot keys, scattered among 33 GB. One read for each takes 39 s on three volumes of 3,000 IOPS, and the promise is 10 s.
 The customer's 60 nodes share 30 volumes, so a replica set serves six nodes, and a zone's loss or a restart multiplies that.
 
-**Result.** Loads now run at the disks' bandwidth, and a cold takeover fails a thirteenth as many requests. The targets of 10, 36 and 70 s are all missed. [What stands in the way](#what-stands-in-the-way) is mostly the reads that remain.
+**Result.** Loads now run at the disks' bandwidth, and with [fewer reads](#fewer-reads) a cold takeover takes 15 s and fails a fortieth as many requests. The targets of 10, 36 and 70 s are all missed. [What stands in the way](#what-stands-in-the-way) is mostly the reads that remain.
 
 ## Options
 
@@ -16,7 +16,7 @@ Only the last was built. The others were rejected by counting bytes and reads.
 | Log the values of hot keys periodically | It multiplies the bytes between zones, and every reader of the log would have to skip them |
 | Hide such sections from compaction | Every rule on sections gets an exception, in the code that holds the only durable data |
 | Copies on two of three replicas | A peer confirms a key from its own copy's digest. Without a copy it must read the key |
-| A block cache on storage nodes | It needs 400 to 900 MB, and a restart empties it |
+| A block cache on storage nodes | For all hot keys it needs gigabytes, and a restart empties it. One for new keys [came later](#fewer-reads) |
 | **A cache file for each slot, beside the runs** | Chosen. It can be deleted at any time, so it changes no durable format, and an older release ignores it |
 
 ## The design
@@ -76,6 +76,8 @@ So the answer is both. With the customer's disks, a load reaches the bandwidth. 
 
 ## Cost
 
+These figures precede [the block cache](#fewer-reads).
+
 | | |
 |---|---|
 | Log bytes | None |
@@ -84,10 +86,40 @@ So the answer is both. With the customer's disks, a load reaches the bandwidth. 
 | Reads | About 15 of a volume's 27 reads per second at 1/136. They have a low priority, but a volume of 3,000 IOPS has none to spare |
 | Memory | 48 bytes for each hot key on each replica |
 
+## Fewer reads
+
+**Problem.** A login's key was read five times: for the owner, for the successor, and for three copies. That filled the customer's volumes without a fault.
+
+| Option | Reads of a new key | Verdict |
+|---|---|---|
+| The owner sends its value to the replicas and the successor | 1 | Not built. It adds 22 MB/s between zones to a replica set's 19 MB/s of log. The copies' digests would share one source, and a value's LSN would not be the end of a section |
+| Copies only where the key was read anyway | 2 | Not built. After a zone's loss one copy is left, and its peer must read each key to confirm it |
+| Keep fetched values for the copy | 3 | Not built. Each needs an LSN and a rule for later writes |
+| **Keep the blocks that were read for keys that a copy lacks** | 3 | Chosen. Runs are immutable, so nothing is invalidated. It also serves the second replica of an unconfirmed read, so those add no read after a restart |
+
+`tercet-bench suite warming --cases baseline -- --duration 270s --disk-iops 9000`, on a busy machine. The figures are the reads per second of all three volumes in the last 3 to 3.5 minutes, for 8.7 misses per second.
+
+| Build | All reads | Of which for copies; for successors |
+|---|---|---|
+| bbda1998 | 46.5, 45.0, 46.6 | |
+| Without the cache | 61.5 | Not counted |
+| With it | 49.1, 49.6, 48.8 | 4.9, 6.6, 6.9; about 3.5 |
+
+So the copies still add 6%. At the customer's 3,000 IOPS, which allow 66, one pair of runs had 53.2 reads and 154 failed requests for bbda1998, and 49.1 and 162 now. The copies lacked 4% of the keys.
+With 9,000 IOPS, bbda1998 failed no request, the build without the cache 4, and the new ones 39 to 89 of 298,000. The slowest fetches met comparisons and checkpoints, whose reads of 128 KiB exceed such a volume's allowance for 100 ms.
+That also sends most fetches to a second replica, which accounts for a quarter of all reads here. Why the new builds failed more was not found.
+
+`cold-node` at 1/34, alternating on an idle machine. It also has [a filter for absent keys](fixes/absent-key-costs-a-read.md) and [shorter updates](fixes/hot-copy-updates-fall-behind.md). The gains were not separated, and the earlier 36 s were measured on a busy machine.
+
+| Build | Recovery, s | Collateral, s | Failed requests |
+|---|---|---|---|
+| bbda1998 | Over 60 three times | 0.60, 0.90, 0.85 | 51,776, 53,089, 45,866 |
+| Now | 16.30, 14.60, 14.85 | 0, 0, 0 | 1,224, 1,141, 1,378 |
+
 ## What stands in the way
 
-1. **The customer's volumes are full without a fault.** Logins' misses, the successors' reads of the same keys, and now three replicas' reads of them for their copies need more than 3,000 IOPS. The owner has those values in memory. Sending them to the replicas and the successor would replace four reads by none.
-2. **A fetch for a key that does not exist** costs a read until the slot has been scanned, and `population` creates a receipt with each purchase. A filter of the slot's keys, stored with the copy, would answer it.
-3. **After a restart, each fetch reads two replicas**, until they have compared their runs. That comparison has the lowest priority, so it does not finish while fetches are refused.
-4. **Updates may not converge.** After that restart, and with fourfold disks, they read 300 to 570 MB/s for minutes while 900,000 keys stayed uncopied. The cause was not found.
-5. **A claimant's CPU time.** It serves 1.5 times its requests, retries and a load at once.
+1. **The third replica reads each new key for its copy**, and expiry [reads the name of each evicted receipt](fixes/expiry-reads-precede-loads.md). The runs above end before most of the latter. Whether the customer's volumes now have reads to spare has not been measured on separate machines.
+2. **After a restart, each fetch reads two replicas**, until they have compared their runs. That takes at least 15 minutes for a volume's 116 GB. Trusting a recovered disk sooner would serve a replica that differs.
+3. **A claimant's CPU time.** It serves 1.5 times its requests, retries and a load at once.
+4. **A rebuild on busy cores.** The 25 MB/s above are what six sources send if each has the least spare rate, 32 MB/s, and shares it with two or three other flows. That rate was not sampled, so this is a guess.
+5. **A returning node replaces its substitute as a successor while it is cold.** Interim successors would cover that, but the substitute drops its table before the planner can record it. It would have to be recorded when the node fails, which changes its rank for memory. That was not built.

@@ -108,17 +108,21 @@ What occupies the connections was not found: in one such run, fetches took 3 to 
 
 **Scans keep a sixth of the reads while fetches are refused**, although hot keys have priority. Operations and bytes are separate limits, and one scan read has about 2.6 hot keys of the `population` workload.
 
-**Open: the scans' share of the bytes can prolong the overload that justifies it.** With a partial list, fetches alone would supply the missing keys in about 5 s. But their first refusal gives a scan of a minute 85% of the bytes, so more are refused.
+**The scans' share of the bytes could prolong the overload that justifies it.** With a partial list, fetches alone would supply the missing keys in about 5 s. But their first refusal gives a scan of a minute 85% of the bytes, so more are refused.
 Recovery in seconds, with development builds on a busy machine:
 
 | `MAX_RELIEF_BYTE_SHARE` | `silent-zone-3000` with `--online-percent 30` and `TERCET_HOT_SET_PERCENT=14` | A second crash, whose scan takes 1.6 s |
 |---|---|---|
 | bbda1998 | 5.05, 5.90, 5.65 | |
-| 0.85, as now | 13.55; on earlier builds 19.25, 58.75, 59.5 | 1.90, 4.85 |
+| 0.85 | 13.55; on earlier builds 19.25, 58.75, 59.5 | 1.90, 4.85 |
 | 0.85, and fetches do not wait for an unanswered read | 35.15 | |
 | 0.4 | 4.05, 7.60, 10.70 | 5.15, 2.95 |
 
-0.4 fails two tests of a sustained overload, in which only the scan helps, so it was not kept. The claimant knows how long its scan will take, and should choose its class by that.
+0.4 fails two tests of a sustained overload, in which only the scan helps, so it was not kept.
+
+A claimant could choose its scan's class by the scan's length, but a long scan is also the only relief if many small keys are missing. The size of the fetches tells the cases apart. A scan's read has up to a thousand small keys, and six of 20 kB,
+which may be unused. Fetches of such keys load at half of the bandwidth themselves. **So the scans' share falls to nothing as the mean fetch grows from 8 to 16 KiB.** That needs no message, and keeps both tests.
+On an idle machine, the first case then took 2.65, 2.70 and 3.90 s, alternating with 4.10, 4.90 and 4.05 s for bbda1998. On a busy one it took 1.80 and 8.35 s, against 7.55 and 12.65. The second crash was not measured again.
 
 ## A large key that a command waits for
 

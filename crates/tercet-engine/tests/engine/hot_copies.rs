@@ -12,6 +12,7 @@ use tercet_engine::{EngineConfig, HotKeyLists, Pacer, Result, ScanRequest, Selec
 use tercet_log::message::{HotKeyList, KeyDigest, ReadItem};
 use tercet_log::{HashRange, Lsn, Slot};
 use tercet_simdisk::{SimulatedDisk, SimulatedFileSystem};
+use tercet_testkit::expect_known_failure;
 
 use crate::support::*;
 
@@ -188,25 +189,51 @@ fn batch_copies_the_keys_that_were_listed_after_its_plan() {
     assert_eq!(node.engine.count_hot_keys(&lists).missing_count, 0);
 }
 
+fn fetch_keys(node: &Node, indexes: Range<u64>) {
+    for key in indexes.map(|index| index.to_string()) {
+        collect_fetch(&node.engine, create_request(0, select_key(&key, HashRange::ALL))).unwrap();
+    }
+}
+
+fn read_as_successor(node: &Node, list: &HotKeyList, pacer: Pacer) {
+    let mut scanner = node.engine.create_scanner(pacer);
+    for &prefix in &list.hash_prefixes {
+        let request = create_request(0, Selection::Range(get_range(prefix)));
+        let snapshot = scanner.open_snapshot(&request).unwrap();
+        scanner.scan_one_key(snapshot, request, &mut |_| ControlFlow::Continue(())).unwrap();
+    }
+}
+
+#[test]
+fn copies_of_a_new_hot_key_need_no_read_beside_those_of_its_owner_and_successor() {
+    let nodes = [0, 1, 2].map(|seed| create_node(&SimulatedDisk::new(seed)));
+    nodes.iter().for_each(|node| update_copies(node, &list_keys(0..200)));
+    fetch_keys(&nodes[0], 200..210);
+    read_as_successor(&nodes[1], &list_keys(200..210), Pacer::default());
+    let read_count = Arc::new(AtomicU64::new(0));
+    for node in nodes {
+        let read_count = read_count.clone();
+        let pacer = Pacer::from_delay(move |_| _ = read_count.fetch_add(1, Ordering::Relaxed));
+        let engine = node.engine.with_step_pacer(pacer);
+        update_copies(&Node { engine, ..node }, &list_keys(0..210));
+    }
+    let read_count = read_count.load(Ordering::Relaxed);
+    assert!(read_count <= 10, "read_count {read_count}");
+    expect_known_failure(match read_count {
+        0 => Ok(()),
+        _ => Err(format!("the copies of 10 keys needed {read_count} more reads")),
+    });
+}
+
 #[test]
 fn replica_reads_a_new_hot_key_once_for_its_owner_its_successor_and_its_copy() {
     let node = create_node(&SimulatedDisk::new(0));
     update_copies(&node, &list_keys(0..200));
-    let read_as_successor = |list: &HotKeyList, pacer| {
-        let mut scanner = node.engine.create_scanner(pacer);
-        for &prefix in &list.hash_prefixes {
-            let request = create_request(0, Selection::Range(get_range(prefix)));
-            let snapshot = scanner.open_snapshot(&request).unwrap();
-            scanner.scan_one_key(snapshot, request, &mut |_| ControlFlow::Continue(())).unwrap();
-        }
-    };
-    for key in (200..210).map(|index| index.to_string()) {
-        collect_fetch(&node.engine, create_request(0, select_key(&key, HashRange::ALL))).unwrap();
-    }
-    read_as_successor(&list_keys(210..220), Pacer::default());
+    fetch_keys(&node, 200..210);
+    read_as_successor(&node, &list_keys(210..220), Pacer::default());
 
     let pacer = Pacer::from_delay(|byte_count| panic!("unexpected read of {byte_count} bytes"));
-    read_as_successor(&list_keys(200..210), pacer.clone());
+    read_as_successor(&node, &list_keys(200..210), pacer.clone());
     let (node, list) =
         (Node { engine: node.engine.with_step_pacer(pacer), ..node }, list_keys(0..220));
     update_copies(&node, &list);
