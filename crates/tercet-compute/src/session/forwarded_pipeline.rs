@@ -346,7 +346,7 @@ impl SessionState {
         input: &mut Input<'_>,
         command: &Command,
     ) -> io::Result<OwnerReply> {
-        let mut result = (Outcome::Completed, BytesMut::new());
+        let (mut result, mut first_error) = ((Outcome::Completed, BytesMut::new()), None);
         for _ in 0..command.reply_count {
             let value = self.receive_value(input).await?;
             let (outcome, reply) = input.format.decode_value(command.slot, value)?;
@@ -356,8 +356,15 @@ impl SessionState {
             };
             // The refusal of a queued command says more than EXECABORT.
             if !matches!(result.0, Outcome::Refused(_)) {
-                result = (outcome, reply);
+                let (_, previous) = std::mem::replace(&mut result, (outcome, reply));
+                first_error =
+                    first_error.or(Some(previous).filter(|reply| reply.starts_with(b"-")));
             }
+        }
+        // The client has had QUEUED in place of that error.
+        if let Some(error) = first_error.filter(|_| result.1.starts_with(b"-EXECABORT")) {
+            result.1 = BytesMut::from("-EXECABORT Transaction discarded because of: ");
+            result.1.extend_from_slice(&error[1..]);
         }
         // The owner has discarded a command that needs MOVED.
         let needs_redirect = result.0 == Outcome::Refused(Refusal::Disconnected)

@@ -262,7 +262,7 @@ fn forwarded_transaction_executes_nothing_if_the_owner_rejects_multi() {
     client.assert_replies("ACL SETUSER app on nopass ~* +@all", "+OK");
     client.assert_replies("AUTH app x\nMULTI\nINCR c\nINCR c", "+OK | +OK | +QUEUED | +QUEUED");
     owner.assert_replies("ACL SETUSER app -multi", "+OK");
-    client.assert_replies("EXEC", "-EXECABORT...");
+    client.assert_replies("EXEC", "-EXECABORT Transaction discarded because of: NOPERM...");
     owner.assert_replies("EXISTS c", "0");
 }
 
