@@ -8,11 +8,11 @@ use tercet_cluster::ReplicaSet;
 use tercet_log::message::HotKeyList;
 use tercet_log::{REPLICA_COUNT, Slot, Time};
 
+use super::LoadScheduler;
 use super::budget::{Purpose, Roles};
 use super::entry::{Entry, Goal};
 use super::scans::ScanPolicy;
 use super::warmth::WarmUps;
-use super::{LoadScheduler, LoadStatus};
 use crate::Priority;
 use crate::load::{Destinations, Load, Sweep, SweepSummary, Work, is_stored};
 use crate::selection::{Cutoff, HotKeySelection};
@@ -26,8 +26,6 @@ const MAX_PREFIXES_PER_LOAD: usize = 1024;
 const MAX_BYTES_PER_LOAD: u64 = 8 << 20;
 const MAX_PREFIXES_PER_REQUEST: usize = 64 << 10;
 const MAX_SLOTS_PER_CHECK: usize = 256;
-/// A successor that lacks this fraction of its keys loads them on all streams, until it has all.
-const COLD_SHARE_DIVISOR: u64 = 5;
 /// A node that has lost both neighbours can own two shares.
 const MAX_SHARE_COUNT: f64 = 2.0;
 
@@ -106,8 +104,6 @@ pub(super) struct HotKeyPlanner {
     /// Of the last load that did not prefer the nearest replica.
     replica_offset: usize,
     pub warm_ups: WarmUps,
-    /// The current loads for successors get all streams from this time on.
-    single_stream_deadline: Time,
     /// `None` while a sweep runs.
     sweep_time: Option<Time>,
     sweep_count: u32,
@@ -128,7 +124,6 @@ impl HotKeyPlanner {
             load_phase: 0.0,
             replica_offset: 0,
             warm_ups: WarmUps::default(),
-            single_stream_deadline: Time(0),
             sweep_time: Some(Time(0)),
             sweep_count: 0,
             swept_count: 0,
@@ -232,8 +227,11 @@ impl LoadScheduler {
             {
                 continue;
             }
-            let max_count = self.select_stream_count(now, priority);
-            while self.hot_keys.load_counts.get(&priority).is_none_or(|&count| count < max_count)
+            while self
+                .hot_keys
+                .load_counts
+                .get(&priority)
+                .is_none_or(|&count| count < self.config.stream_count)
                 && let Some((destinations, prefixes)) = self.take_missing_prefixes(priority)
             {
                 let skips_uncopied = priority == Priority::OwnedHotKeys
@@ -249,22 +247,8 @@ impl LoadScheduler {
             }
             if self.hot_keys.load_counts.get(&priority).is_none_or(|&count| count == 0) {
                 self.hot_keys.warm_ups.finish_warm_up(priority);
-                if priority == Priority::SuccessorHotKeys {
-                    self.hot_keys.single_stream_deadline = now + self.config.listing_interval / 2;
-                }
             }
         }
-    }
-
-    /// A warm successor reads the new keys of a listing on one stream, since a burst delays commits.
-    fn select_stream_count(&mut self, now: Time, priority: Priority) -> usize {
-        let LoadStatus { missing_hot_key_count, followed_hot_key_count, .. } = self.status;
-        let deadline = &mut self.hot_keys.single_stream_deadline;
-        if missing_hot_key_count * COLD_SHARE_DIVISOR >= followed_hot_key_count {
-            *deadline = now;
-        }
-        let is_limited = priority == Priority::SuccessorHotKeys && now < *deadline;
-        if is_limited { 1 } else { self.config.stream_count }
     }
 
     /// A replica reads the keys of one load in sequence, so the loads start at scattered slots, which

@@ -121,30 +121,6 @@ fn successor_reads_hot_keys_from_several_replica_sets_at_once() {
 }
 
 #[test]
-fn successor_uses_one_stream_unless_it_is_cold_or_falls_behind() {
-    let mut scheduler = create_loaded_scheduler(&[Goal::Successor]);
-    let cases = [(0, 10_000, 2), (1, 4000, 1), (2, 30_000, 2), (5, 4000, 2)];
-    for (seconds, missing_count, expected_count) in cases {
-        let now = Time(0) + Duration::from_secs(seconds);
-        set_hot_keys(&mut scheduler, 0, 40_000, missing_count);
-        loop {
-            scheduler.status = scheduler.compute_status();
-            scheduler.start_hot_key_loads(now);
-            let loads = scheduler.queue.start_loads(now, 0);
-            if loads.is_empty() {
-                break;
-            }
-            assert_eq!(loads.len(), expected_count, "missing_count {missing_count}");
-            for load in loads {
-                let (reports, next_loads, sweep_summary) = Default::default();
-                let outcome = Outcome { load, reports, next_loads, sweep_summary };
-                scheduler.handle_outcome(now, outcome);
-            }
-        }
-    }
-}
-
-#[test]
 fn claimant_loads_each_hot_key_once_from_small_to_uncopied() {
     let mut scheduler = create_loaded_scheduler(&[Goal::Owned]);
     let size_classes = [100_000, 100].map(get_size_class).repeat(50);
