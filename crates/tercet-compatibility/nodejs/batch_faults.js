@@ -35,11 +35,7 @@ function connectTransactionSender(getIncrement) {
     return Promise.all([results, client.incrby("order", getIncrement())]).then(
       ([results, count]) => Number(results?.[1][1]) > count,
       (error) => {
-        if (
-          !error.message.includes("a later write to its key") ||
-          ++errorCount > 2
-        )
-          throw error;
+        if (!error.message.includes("a later write to its key") || ++errorCount > 2) throw error;
         return false;
       },
     );
@@ -61,9 +57,7 @@ const connectors = {
     return async () => {
       const pipeline = client.pipeline().incr("order").incr("order41954");
       const results = await pipeline.exec().catch(() => []);
-      const isMoved = (results ?? []).some(([error]) =>
-        error?.message.startsWith("MOVED"),
-      );
+      const isMoved = (results ?? []).some(([error]) => error?.message.startsWith("MOVED"));
       // Only a single command makes version 5 reload its slot map.
       if (isMoved) await client.incr("order").catch(() => {});
       return isMoved;
@@ -72,25 +66,14 @@ const connectors = {
 
   // The fault is an error for commands that were queued together, and now have different owners.
   "ioredis-auto-pipelining"() {
-    const client = new Cluster(addresses, { enableAutoPipelining: true }).on(
-      "error",
-      () => {},
-    );
-    const keys = [
-      "order",
-      ...Array.from({ length: BATCH_LENGTH }, (_, index) => `key${index}`),
-    ];
+    const client = new Cluster(addresses, { enableAutoPipelining: true }).on("error", () => {});
+    const keys = ["order", ...Array.from({ length: BATCH_LENGTH }, (_, index) => `key${index}`)];
     return async () => {
       // The node's other commands stay queued until this one has followed its redirect.
       const pop = client.blpop("{order}queue", 0.5);
-      const requests = keys.map((key) =>
-        sleep(1).then(() => client.incrby(key, BATCH_LENGTH)),
-      );
+      const requests = keys.map((key) => sleep(1).then(() => client.incrby(key, BATCH_LENGTH)));
       const results = await Promise.allSettled([pop, ...requests]);
-      return results.some(
-        (result) =>
-          "reason" in result && /allocation group/.test(result.reason),
-      );
+      return results.some((result) => "reason" in result && /allocation group/.test(result.reason));
     };
   },
 
@@ -132,9 +115,7 @@ const connectors = {
       const pops = [0, 1, 2].map(() => client.blPop("{order}queue", 0.2));
       const write = client.incrBy("order", BATCH_LENGTH);
       const pipelines = Array.from({ length: 150 }, (_, index) =>
-        sleep(5 * index).then(() =>
-          client.multi().incr("order").execAsPipeline(),
-        ),
+        sleep(5 * index).then(() => client.multi().incr("order").execAsPipeline()),
       );
       const results = await Promise.allSettled([...pops, write, ...pipelines]);
       return results.some((result) => result.status === "rejected");
